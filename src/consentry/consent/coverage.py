@@ -109,6 +109,8 @@ class Coverage:
             return True
         if scope.kind == "contract":
             return False
+        if scope.kind == "retention":  # Escrows may still hold the cells of a dropped table.
+            scope = Scope("table", scope.name)
         cursor = (resources.environment.get_time(), "")
         async for page in resources.iter_pages(COVERAGE_TOPIC, cursor=cursor):
             approvals = (decode(record.value, CoverageRecord) for record in page)

@@ -112,7 +112,11 @@ class Decisions:
             get_generation(scope, records.get(prefix))
             for scope, prefix in zip(scopes, prefixes, strict=True)
         ]
-        if endorsement_prefix in records:
+        decision = None
+        if decision_prefix in records:
+            decision = decode(records[decision_prefix].value, DecisionRecord)
+        # A decision of officers includes each acknowledged endorsement. Any other was refused.
+        if endorsement_prefix in records and not (decision and decision.officers):
             endorsed = [item for item, _ in states if item.scope.kind != "rule"]
             for item in await list_endorsements(self._resources, entry.contract_id, endorsed):
                 evaluation = add_officer_conditions(
@@ -134,7 +138,6 @@ class Decisions:
             known.retention_generation,
             generations,
         )
-        void, decision = records.get(VOID_PREFIX), records.get(decision_prefix)
         proposal = DecisionRecord(
             is_approved=evaluation.action == "approve",
             policy_version=known.version,
@@ -144,7 +147,7 @@ class Decisions:
             conditions=evaluation.conditions,
             escrows=evaluation.escrows,
             scopes=tuple(generation for generation, _ in states),
-            void_number=get_sequence_number(get_next_void_key(void)),
+            void_number=get_sequence_number(get_next_void_key(records.get(VOID_PREFIX))),
             evaluation_version=EVALUATION_VERSION,
             retention=tuple(terms),
         )
@@ -153,7 +156,7 @@ class Decisions:
             known.policy,
             proposal,
             next((generation.scope for generation, is_revoked in states if is_revoked), None),
-            decode(decision.value, DecisionRecord) if decision else None,
+            decision,
         )
 
     async def preview_retention(self, entry: SignedContract) -> tuple[RetentionTerm, ...]:

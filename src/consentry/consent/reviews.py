@@ -13,8 +13,9 @@ from consentry.consent.contract_states import ContractStates
 from consentry.consent.contracts import Contracts, SignedContract, get_contract_key
 from consentry.consent.decisions import (
     Decisions,
+    get_decision_prefix,
 )
-from consentry.consent.endorsements import list_endorsements
+from consentry.consent.endorsements import get_endorsement_key, list_endorsements, list_endorsers
 from consentry.consent.notifications import notify_requester
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
@@ -24,7 +25,7 @@ from consentry.ledger.interface import Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.contract import Conditions, Contract, is_recipient
 from consentry.model.description import describe_flows, describe_terms, summarize_contract
-from consentry.model.encoding import compute_digest, decode
+from consentry.model.encoding import decode
 from consentry.model.errors import (
     ConflictError,
     InvalidContractError,
@@ -171,7 +172,7 @@ class Reviews:
                 endorsements = await self._endorse(
                     contract_id, user, conditions, decision.scopes, outcome
                 )
-                officers = tuple(dict.fromkeys(item.user for item in endorsements))
+                officers = await list_endorsers(resources, endorsements, decision.scopes)
                 if len(officers) >= check_result.required_officers:
                     for endorsement in endorsements:
                         added = endorsement.conditions.cover_all_tables(entry.contract.computation)
@@ -184,6 +185,12 @@ class Reviews:
                 else:
                     return await self._describe(contract_id)
                 decision = await self._decide(entry, proposal, outcome)
+                if (
+                    decision.is_approved
+                    and decision.conditions.merge(conditions) != decision.conditions
+                ):
+                    key = get_endorsement_key(contract_id, user.name, check_result.decision.scopes)
+                    decision = await self._withdraw_endorsement(contract_id, key)
 
             if not decision.is_approved:
                 raise ConflictError(
@@ -291,11 +298,9 @@ class Reviews:
     ) -> list[EndorsementRecord]:
         """Record the officer's endorsement, and return those of the generations in `scopes`."""
         resources = self._resources
-        reinstated = tuple(item for item in scopes if item.generation)
-        suffix = f"/{compute_digest(reinstated)[:16]}" if reinstated else ""
         proposal = resources.create_record(
-            f"endorsement/{contract_id}/{user.name}{suffix}",
-            EndorsementRecord(user.name, conditions, reinstated),
+            get_endorsement_key(contract_id, user.name, scopes),
+            EndorsementRecord(user.name, conditions, tuple(scopes)),
             topic=AUDIT_TOPIC,
             subject=contract_id,
         )
@@ -308,6 +313,12 @@ class Reviews:
                 f"{user.name} has already approved contract {contract_id} without these conditions"
             )
         return await list_endorsements(self._resources, contract_id, scopes)
+
+    async def _withdraw_endorsement(self, contract_id: str, key: str) -> DecisionRecord:
+        """Keep `key` out of later renewals. Return the latest decision, which may include it."""
+        ledger, prefix = self._resources.ledger, get_decision_prefix(contract_id)
+        await ledger.append([self._resources.create_closure(key)])
+        return decode((await ledger.read_last([prefix]))[prefix].value, DecisionRecord)
 
     async def _decide(
         self, entry: SignedContract, proposal: DecisionRecord, outcome: RequestOutcome
@@ -339,7 +350,7 @@ class Reviews:
         conditions = status.decision.conditions if status.decision else Conditions()
         if status.decision is None:
             endorsements = await list_endorsements(self._resources, contract_id, status.scopes)
-            decided_by = tuple(dict.fromkeys(item.user for item in endorsements))
+            decided_by = await list_endorsers(self._resources, endorsements, status.scopes)
             for endorsement in endorsements:
                 conditions = conditions.merge(endorsement.conditions)
         terms = status.decision.retention if status.decision else ()

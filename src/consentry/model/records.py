@@ -151,7 +151,7 @@ class EndorsementRecord(Struct, frozen=True):
 
     user: str
     conditions: Conditions
-    scopes: tuple[ScopeGeneration, ...] = ()  # Omits those of generation 0
+    scopes: tuple[ScopeGeneration, ...] = ()  # Empty in the records of releases up to 0.4.0
 
 
 class DecisionRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):

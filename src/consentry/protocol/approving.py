@@ -64,9 +64,9 @@ def expand_scopes(scopes: Iterable[ScopeGeneration]) -> list[ScopeGeneration]:
 def is_endorsement_current(
     endorsement: EndorsementRecord, scopes: Iterable[ScopeGeneration]
 ) -> bool:
-    """P2: return whether `endorsement` was given in the generations that `scopes` names."""
+    """P2: return whether `endorsement` and `scopes` agree on each common scope's generation."""
     generations = {item.scope: item.generation for item in endorsement.scopes}
-    return all(generations.get(item.scope, 0) == item.generation for item in scopes)
+    return all(generations.get(item.scope, item.generation) == item.generation for item in scopes)
 
 
 def check_unrevoked(member: str, decision: DecisionRecord, stored_keys: Sequence[str]) -> None:

@@ -11,12 +11,14 @@ from consentry.consent.open_permits import PERMIT_GROUP
 from consentry.ledger.interface import Record
 from consentry.model.consent import Scope
 from consentry.model.encoding import encode
-from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
+from consentry.model.errors import NotFoundError, RefusalReason, RefusedError, UnavailableError
 from consentry.model.identity import User
 from consentry.model.membership import RosterChange
 from consentry.model.records import ROSTER_PREFIX, RosterVersion, get_sequence_key
 from consentry.policy.document import parse_policy
+from tests.simulation.alliance.data import TABLES
 from tests.simulation.alliance.scenarios import SCOPE, delay_requests, start_workload
+from tests.simulation.alliance.storage import FakeStorage
 from tests.simulation.alliance.test_delegation import submit_draft
 from tests.simulation.alliance.test_escrow_work import slow_computations
 from tests.simulation.alliance.users import ANALYST, OFFICER, Analyst
@@ -363,5 +365,23 @@ def test_purpose_revocation_stored_as_written_keeps_its_generation():
             assert (status.generation, status.state != "reinstated") == (1, True)
             with pytest.raises(RefusedError, match="revoked"):
                 await open_fetch(workload, analyst)
+
+    run_simulation(run_scenario())
+
+
+def test_retention_of_a_dropped_table_is_a_known_scope():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await workload.run_analysis(workload.create_draft(), 0)
+            owner = get_machine(workload, OWNERS[0])
+
+            def revoke_retention(table):
+                call = owner.services.revocations.revoke(OFFICER, Scope("retention", table))
+                return owner.process.create_task(call)
+
+            with mock.patch.object(FakeStorage, "list_tables", return_value={}):
+                assert (await revoke_retention(TABLES[0])).state == "acknowledged"
+                with pytest.raises(NotFoundError):
+                    await revoke_retention(TABLES[1])
 
     run_simulation(run_scenario())

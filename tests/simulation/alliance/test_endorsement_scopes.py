@@ -1,0 +1,90 @@
+"""A policy that changes the trusted escrows neither drops nor revives a first approval."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from consentry.model.consent import Scope
+from tests.simulation.alliance.scenarios import start_workload
+from tests.simulation.alliance.test_conditions import (
+    LIMIT,
+    apply_policy,
+    approve_contract,
+    call_service,
+    submit_draft,
+)
+from tests.simulation.alliance.test_coverage import get_machine, revoke_scope
+from tests.simulation.alliance.test_late_requests import SECOND_OFFICER
+from tests.simulation.alliance.users import OFFICER
+from tests.simulation.alliance.workload import ESCROW, OWNERS
+from tests.simulation.mutation import Edit, apply_mutation
+from tests.simulation.runner import run_simulation
+
+OWNER, OTHER_ESCROW = OWNERS
+ESCROWS = (ESCROW, OTHER_ESCROW)
+ESCROW_SCOPE = Scope("escrow", OTHER_ESCROW)
+
+
+async def trust_escrows(world, version, escrows):
+    with mock.patch("consentry.consent.policies.list_loosenings", return_value=[]):
+        await apply_policy(
+            world, OWNER, version, required_officers=2, trusted_escrows=list(escrows)
+        )
+
+
+async def give_first_approval(workload):
+    await apply_policy(workload.world, OWNERS[1], 1)  # It never approves, so nothing is released.
+    contract_id = (await submit_draft(workload, escrows=ESCROWS)).contract_id
+    await asyncio.sleep(1)
+    await approve_contract(workload.world, OWNER, contract_id, LIMIT)
+    return contract_id
+
+
+def give_second_approval(world, contract_id):
+    return call_service(world, OWNER, lambda s: s.reviews.approve(SECOND_OFFICER, contract_id))
+
+
+async def trust_reinstated_escrow():
+    async with start_workload(0) as workload:
+        world = workload.world
+        await revoke_scope(get_machine(workload, OWNER), ESCROW_SCOPE)
+        await call_service(world, OWNER, lambda s: s.revocations.reinstate(OFFICER, ESCROW_SCOPE))
+        await trust_escrows(world, 1, [ESCROW])
+        contract_id = await give_first_approval(workload)
+        await trust_escrows(world, 2, ESCROWS)
+        info = await give_second_approval(world, contract_id)
+        assert (info.state, info.conditions) == ("approved", LIMIT)
+
+
+async def distrust_escrow(*, is_revoked):
+    async with start_workload(0) as workload:
+        world = workload.world
+        await trust_escrows(world, 1, ESCROWS)
+        contract_id = await give_first_approval(workload)
+        if is_revoked:
+            await workload.officers[OWNER].revoke(ESCROW_SCOPE)
+        await trust_escrows(world, 2, [ESCROW])
+        info = await give_second_approval(world, contract_id)
+        if is_revoked:
+            assert (info.state != "approved", info.decided_by) == (True, (SECOND_OFFICER.name,))
+            info = await approve_contract(world, OWNER, contract_id, None)
+        assert (info.state, info.conditions) == ("approved", LIMIT)
+
+
+def test_trusting_a_reinstated_escrow_keeps_the_first_approval():
+    run_simulation(trust_reinstated_escrow())
+    edit = Edit("protocol.approving:is_endorsement_current", "scope, item.generation)", "scope, 0)")
+    with apply_mutation([edit]), pytest.raises(AssertionError):
+        run_simulation(trust_reinstated_escrow())
+
+
+def test_distrusting_an_escrow_keeps_the_first_approval():
+    run_simulation(distrust_escrow(is_revoked=False))
+
+
+def test_distrusting_a_revoked_escrow_revives_no_first_approval():
+    run_simulation(distrust_escrow(is_revoked=True))
+    edit = Edit("consent.endorsements:list_endorsers", "revocations.keys()", "set()")
+    with apply_mutation([edit]), pytest.raises(AssertionError):
+        run_simulation(distrust_escrow(is_revoked=True))
