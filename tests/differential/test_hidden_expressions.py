@@ -79,7 +79,14 @@ def test_shared_keys_do_not_hide_a_failing_key(target, condition, key_names):
     assert run.table.to_pylist() == [{"n": 0}]
 
 
-@pytest.mark.parametrize("name", ["system.date_trunc", '"SYSTEM" . main./* x */"datetrunc"'])
+@pytest.mark.parametrize(
+    "name",
+    [
+        "system.date_trunc",
+        '"SYSTEM" . main./* x */"datetrunc"',
+        "system/* /* a */ b */.main.date_trunc",
+    ],
+)
 def test_condition_that_runs_as_written_selects_its_day(name):
     with open_session({}, 1, 128 << 20) as session:
         session.create_table("result", TABLES["days"])

@@ -180,7 +180,7 @@ class Decisions:
         )
         if is_by_hash and (column := await find_rebound_column(self._resources, contract)):
             message = (
-                f"another owner lacks the column {column}, which changes the meaning of the SQL "
+                f"whether another owner has the column {column} changes the meaning of the SQL "
                 f"that {evaluation.rule!r} of {member} approves, so an officer must review it"
             )
             return replace(evaluation, action="review", rule=None, message=message)

@@ -1,5 +1,6 @@
 """An owner's check that a contract was planned with the columns that its tables have."""
 
+import re
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
@@ -15,6 +16,7 @@ from consentry.model.encoding import compute_digest
 from consentry.model.errors import InvalidContractError, RefusalReason, RefusedError
 from consentry.model.flows import Flows
 from consentry.model.plan import Column, Plan, PlanRequest, TableSchema
+from consentry.model.sql import normalize_tokens, quote_identifier
 from consentry.model.storage import PublishedTable, TableInfo
 from consentry.model.tables import UNDETERMINED_TYPE
 
@@ -128,22 +130,97 @@ async def check_catalog_is_current(
 
 
 async def find_rebound_column(resources: Resources, contract: Contract) -> str | None:
+    """Return a column whose presence at another owner decides what a name in the SQL means."""
+    if resources.member not in contract.owners:
+        return None
+    tables = await resources.tables.list_tables()
+    if has_changed_columns(resources.member, contract, tables):
+        tables = {}  # `check_catalog_is_current` has planned with all their columns
+    return await _find_omitted_column(resources, contract, tables) or await _find_shadowing_column(
+        resources, contract
+    )
+
+
+async def _find_shadowing_column(resources: Resources, contract: Contract) -> str | None:
+    """Return a column that the requester or a recipient can add or drop to rebind an own name.
+
+    The hash does not tell which of the two bindings was reviewed.
+    """
+    computation, own_owners = contract.computation, (None, resources.member)
+    other_owners = {contract.requester, *contract.recipient_members} - {resources.member}
+    for schema in (item for item in computation.tables if item.owner in other_owners):
+        own_columns = {
+            column.name.lower(): column
+            for table in computation.tables
+            if table.owner in own_owners
+            for column in table.columns
+            if _may_bind_to_either_table(computation, column.name)
+        }
+        for name, column in own_columns.items():
+            columns = tuple(item for item in schema.columns if item.name.lower() != name)
+            is_absent = columns == schema.columns
+            own_uses = _collect_column_uses(contract.plan, own_owners, name)
+            if not is_absent and "join" in own_uses:  # As in `id IN (SELECT id FROM ...)`
+                continue
+            changed = replace(schema, columns=(*columns, column) if is_absent else columns)
+            schemas = tuple(changed if item is schema else item for item in computation.tables)
+            with suppress(InvalidContractError):  # The SQL then has no other meaning
+                plan = await resources.engine.create_plan(replace(computation, tables=schemas))
+                added_uses = _collect_column_uses(plan, [schema.owner], name, schema.table)
+                added_uses -= {"group"}  # As under `DISTINCT *`
+                if _count_outputs(plan) != _count_outputs(contract.plan):
+                    added_uses -= {"output"}
+                if added_uses or own_uses != _collect_column_uses(plan, own_owners, name):
+                    return f"{schema.table}.{column.name}"
+    return None
+
+
+def _may_bind_to_either_table(computation: PlanRequest, name: str) -> bool:
+    """Return whether a statement has a NATURAL join, or a subquery and the unqualified `name`."""
+    return any(
+        " natural " in text or (text.count(" from ") > 1 and _has_unqualified_name(text, name))
+        for text in (normalize_tokens(sql) for _, sql in computation.queries)
+    )
+
+
+def _has_unqualified_name(tokens: str, name: str) -> bool:
+    return bool(re.search(rf"(?<! \.)(?<! as){re.escape(_format_token(name))}", tokens))
+
+
+def _format_token(name: str) -> str:
+    return normalize_tokens(quote_identifier(name))
+
+
+def _count_outputs(plan: Plan | Flows) -> int:
+    return sum(len(query.columns) for query in plan.queries)
+
+
+def _collect_column_uses(
+    plan: Plan | Flows, owners: Sequence[str | None], name: str, table: str | None = None
+) -> set[str]:
+    return {
+        use
+        for usage in plan.column_usage
+        if usage.owner in owners and usage.column.lower() == name and table in (None, usage.table)
+        for use in usage.uses
+    }
+
+
+async def _find_omitted_column(
+    resources: Resources, contract: Contract, tables: Mapping[str, TableInfo]
+) -> str | None:
     """Return an own column that the SQL would read if another owner's table did not lack it.
 
     `alliance.<table>` omits such a column, so its name can bind to that of an outer table.
     """
     member, computation = resources.member, contract.computation
-    if member not in contract.owners:
-        return None
-    tables = await resources.tables.list_tables()
-    if has_changed_columns(member, contract, tables):  # `check_catalog_is_current` decides
-        return None
-    sql = " ".join(text for _, text in computation.queries).lower()
+    sql = "".join(normalize_tokens(text) for _, text in computation.queries)
     omitted = {
         (schema.owner, schema.table): [
             column
             for column in tables[schema.table].columns
-            if column.name.lower() not in names and (column.name.lower() in sql or "natural" in sql)
+            if column.name.lower() not in names
+            and (_format_token(column.name) in sql or " natural " in sql)
         ]
         for schema in computation.tables
         if schema.owner in (None, member) and schema.table in tables
@@ -155,14 +232,19 @@ async def find_rebound_column(resources: Resources, contract: Contract) -> str |
         replace(schema, columns=(*schema.columns, *omitted.get((schema.owner, schema.table), ())))
         for schema in computation.tables
     )
-    with suppress(InvalidContractError):  # The SQL then has no other meaning
+    try:
         plan = await resources.engine.create_plan(replace(computation, tables=schemas))
-        has_same_outputs = _summarize_plan(plan)[0] == _summarize_plan(contract.plan)[0]
-        for usage in plan.column_usage:
-            columns = omitted.get((usage.owner, usage.table), ())
-            is_from_star = usage.uses == ("output",) and not has_same_outputs
-            if usage.uses and not is_from_star and any(c.name == usage.column for c in columns):
-                return f"{usage.table}.{usage.column}"
+    except InvalidContractError:  # A name is ambiguous, so it now binds to a joined table
+        pairs = ((table, c.name) for (_, table), columns in omitted.items() for c in columns)
+        return next((".".join(pair) for pair in pairs if _has_unqualified_name(sql, pair[1])), None)
+    has_wider_star = _count_outputs(plan) > _count_outputs(contract.plan) and all(
+        usage in plan.column_usage for usage in contract.plan.column_usage
+    )
+    for usage in plan.column_usage:
+        columns = omitted.get((usage.owner, usage.table), [])
+        is_from_star = usage.uses == ("output",) and has_wider_star
+        if usage.uses and not is_from_star and any(c.name == usage.column for c in columns):
+            return f"{usage.table}.{usage.column}"
     return None
 
 
@@ -200,6 +282,6 @@ def _update_schema(schema: TableSchema, table: TableInfo) -> TableSchema:
     return replace(schema, columns=tuple(columns))
 
 
-def _summarize_plan(plan: Plan | Flows) -> tuple[object, object]:
+def _summarize_plan(plan: Plan | Flows) -> object:
     usage = {replace(item, column=item.column.lower()) for item in plan.column_usage}
     return [query.columns for query in plan.queries], usage

@@ -13,7 +13,7 @@ import pyarrow
 from consentry.engine import spill_file_system
 from consentry.model.parameters import get_python_value
 from consentry.model.plan import TOP_N_COMMENT, Column, Parameter
-from consentry.model.sql import quote_identifier
+from consentry.model.sql import normalize_tokens, quote_identifier
 from consentry.planner.api import SESSION_SQL
 
 Cursor = duckdb.DuckDBPyConnection
@@ -47,9 +47,7 @@ _MACROS = {
     ),
 }
 # Such a call bypasses its macro. The planner removes the qualifier, except from conditions.
-_SYSTEM_CALL_PATTERN = re.compile(
-    r'\bsystem(?:["\s.]|main|/\*.*?\*/|--[^\n]*)++date_?(?:sub|trunc)\b', re.IGNORECASE | re.DOTALL
-)
+_SYSTEM_CALL_PATTERN = re.compile(r" system \. (?:main \. )?date_?(?:sub|trunc) ")
 _COLLATE_PATTERN = re.compile(r"\bCOLLATE\b", re.IGNORECASE)
 # DuckDB also derives semi and anti joins from subqueries, and from outer joins under IS NULL.
 _SEMI_JOIN_PATTERN = re.compile(r"\b(SEMI|ANTI|EXISTS|LEFT|RIGHT|FULL)\b", re.IGNORECASE)
@@ -214,7 +212,8 @@ def submit_query(
     # A DISTINCT aggregate applies the collation of its argument only in that rewrite.
     enabled_names = [_SLOW_REWRITE] if _COLLATE_PATTERN.search(sql) else []
     enabled_names += ["top_n_window_elimination"] if TOP_N_COMMENT in sql else []
-    names = "expression_rewriter,filter_pushdown" if _SYSTEM_CALL_PATTERN.search(sql) else ""
+    has_system_call = "system" in sql.lower() and _SYSTEM_CALL_PATTERN.search(normalize_tokens(sql))
+    names = "expression_rewriter,filter_pushdown" if has_system_call else ""
     with disable_optimizers(names, enabled_names):
         try:
             with _preserve_nulls(cursor, sql, values):

@@ -71,6 +71,7 @@ class FormRequest(Struct, frozen=True):
     interested_owners: tuple[str, ...]  # The other owners that request or receive the result
     join_columns: tuple[tuple[str, str], ...] = ()  # (table, column) pairs that list the use `join`
     aggregate_only_columns: tuple[tuple[str, str], ...] = ()  # Pairs that allow only that use
+    secret_subjects: tuple[tuple[str, str], ...] = ()  # Subjects that allow at most that use
 
 
 class FilterTerm(Struct, frozen=True):

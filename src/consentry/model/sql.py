@@ -1,7 +1,17 @@
-"""Names and quoting for generated DuckDB SQL."""
+"""Names, quoting and tokens of DuckDB SQL."""
 
+import re
 from collections.abc import Sequence
+from functools import lru_cache
 from itertools import count
+
+_TOKEN = re.compile(
+    r"(?P<comment>--[^\r\n]*|/\*)"
+    r"|(?P<literal>e'(?:[^'\\]|\\.|'')*+'?|'(?:[^']|'')*+'?|(?P<tag>\$\w*\$).*?(?:(?P=tag)|\Z))"
+    r'|"(?P<word>\w+)"(?!")|(?P<name>"(?:[^"]|"")*+"?)|\$?\w[\w$]*|::|[<>=!]+|\S',
+    re.DOTALL,
+)
+_COMMENT_DELIMITER = re.compile(r"/\*|\*/")
 
 
 def quote_identifier(name: str) -> str:
@@ -18,6 +28,30 @@ def deduplicate_names(names: Sequence[str]) -> list[str]:
             candidate = f"{name}_{next(suffixes)}"
         unique[candidate.lower()] = candidate
     return list(unique.values())
+
+
+@lru_cache(maxsize=32)
+def normalize_tokens(sql: str) -> str:
+    """Return the tokens of `sql` in lower case, each between single spaces.
+
+    Comments are omitted, string literals are emptied, and a name of one word loses its quotes.
+    """
+    text, tokens, offset = sql.lower(), [], 0
+    while match := _TOKEN.search(text, offset):
+        offset = _find_comment_end(text, match.start()) if match[0] == "/*" else match.end()
+        if not match["comment"]:
+            tokens.append("''" if match["literal"] else match["word"] or match[0])
+    return f" {' '.join(tokens)} "
+
+
+def _find_comment_end(text: str, offset: int) -> int:
+    """Return the end of the block comment at `offset`, which may contain others."""
+    depth = 0
+    for match in _COMMENT_DELIMITER.finditer(text, offset):
+        depth += 1 if match[0] == "/*" else -1
+        if not depth:
+            return match.end()
+    return len(text)
 
 
 def quote_literal(text: str) -> str:

@@ -15,6 +15,7 @@ from consentry.planner.total_expressions import (
     can_overflow_sum,
     can_select_failing_value,
     has_narrow_sum,
+    has_uniform_cost,
     list_constants,
 )
 
@@ -58,6 +59,8 @@ def _check_projections(form: SafeForm, request: FormRequest) -> None:
                 raise UnsafeFormError(f"{role} tests {column}, which allows only the use aggregate")
             if column.is_subject and can_select_failing_value(expression):
                 raise UnsafeFormError(f"{role} lets {column} select a value that may be too large")
+            if name in request.secret_subjects and not has_uniform_cost(expression):
+                raise UnsafeFormError(f"{role} tests {column}, which does not allow the use filter")
 
 
 def _check_constants(form: SafeForm, request: FormRequest) -> None:

@@ -10,7 +10,7 @@ from functools import partial
 
 from msgspec import structs
 
-from consentry.model.plan import TableSchema
+from consentry.model.plan import MIN_GROUP_SIZE_PARAMETER, TableSchema
 from consentry.planner.column_origins import is_correlation_key
 from consentry.planner.expressions import (
     NOT_DISTINCT,
@@ -65,6 +65,8 @@ REPRESENTATIVE_TEMPLATE = "min({})"
 
 _SINGLE_SIZE = create_integer(1, SIZE_TYPE)
 _UNBOUNDED_SIZE = create_integer(2**63 - 1, SIZE_TYPE)
+_REQUIRED_SIZE = Expression("parameter", SIZE_TYPE, MIN_GROUP_SIZE_PARAMETER)
+_SAMPLE_FACTOR = 4
 
 # Calls that return one input value or one figure, with their greatest number of arguments.
 # With more, as in `min(x, 3)`, they return several values, as any unlisted aggregate may.
@@ -87,6 +89,8 @@ _SINGLE_VALUE_ARITIES = {
         3,
     ),
 }
+# Window calls that return the cell of one row, which they select by its position.
+_POSITIONAL_CALLS = ("first", "first_value", "lag", "last", "last_value", "lead", "nth_value")
 
 
 @dataclass(frozen=True)
@@ -190,6 +194,7 @@ def _measure_relation(
             feeds = [child.find_sources(expression) for expression in expressions]
             return _project(child.relation, expressions, child.sources, feeds)
         case Filter() | Saved() | Sort() | Limit() | DistinctOn(), [child]:
+            child = _promote_compared_sources(child, _list_selectors(relation), rules)
             return replace(child, relation=replace(relation, inputs=(child.relation,)))
         case Extend(), [child]:
             return _measure_extension(relation, child, rules)
@@ -200,6 +205,34 @@ def _measure_relation(
         case SetOperation(keyword="UNION ALL"), _:
             return measure_union(relation, inputs)
     return None
+
+
+def _list_selectors(relation: Relation) -> Sequence[Expression]:
+    """Return the expressions by which `relation`, or a LIMIT above it, selects rows."""
+    if isinstance(relation, DistinctOn):
+        return relation.keys + relation.sort_keys
+    if isinstance(relation, Sort):
+        return relation.keys
+    return relation.predicates if isinstance(relation, Filter) else ()
+
+
+def _promote_compared_sources(
+    rows: Measured, selectors: Sequence[Expression], rules: SizeRules
+) -> Measured:
+    """Let each aggregate that `selectors` compare with other rows bound the selected rows.
+
+    Those rows show its value, and a FILTER can make it narrower than its group.
+    """
+    sources = list(rows.sources)
+    for selector in selectors if rules.counts_per_call else ():
+        read = {index: rows.sources[index] for index in rows.find_sources(selector)}
+        has_other_rows = len({(s.tables, s.size is None) for s in read.values()}) > 1 or not all(
+            rows.feeds[index] for index in get_column_indexes(selector)
+        )
+        for index, source in read.items():
+            if source.size and rules.is_limited(source) and (has_other_rows or source.is_scalar):
+                sources[index] = replace(source, defines_rows=True)
+    return replace(rows, sources=sources)
 
 
 def _skip_relation(relation: Relation, inputs: list[Measured]) -> Measured:
@@ -291,11 +324,44 @@ def _measure_extension(relation: Extend, child: Measured, rules: SizeRules) -> M
             if collection := _find_collection(call, child):
                 indexes.add(len(sources))
                 sources.append(collection)
+            for source in _list_selected_rows(call, child, outputs, rules):
+                if source not in sources:
+                    sources.append(source)
+                indexes.add(sources.index(source))
         feeds.append(frozenset(indexes))
     extended = replace(relation, inputs=(child.relation,), expressions=tuple(outputs.expressions))
     added = extended.columns[outputs.offset :][: len(relation.expressions)]
     result = _project(extended, child.visible_columns + added, sources, feeds)
     return replace(result, has_single_rows=result.has_table_rows)
+
+
+def _list_selected_rows(
+    call: Expression, child: Measured, outputs: _Outputs, rules: SizeRules
+) -> list[Source]:
+    """Return the limited rows whose cell the window `call` copies, possibly to many other rows."""
+    name, _, modifier = call.name.partition(" ")
+    if name not in _POSITIONAL_CALLS:
+        return []
+    value, *options = call.children[CallClause.ARGUMENTS].children
+    condition = " FILTER ({})" if call.children[CallClause.FILTER].children else "{}"
+    template = f"{name}({{}}{{}} {modifier}){condition} OVER ({{}}{{}}{{}})"
+
+    def select_item(item: Expression) -> Expression:
+        argument = item
+        if modifier:  # IGNORE NULLS
+            argument = restrict_value(item, create_generated("BOOLEAN", "{} IS NOT NULL", value))
+        arguments = create_list_clause("", [argument, *options[:1]])
+        selected = outputs.append(
+            create_generated(item.type, template, arguments, *call.children[1:])
+        )
+        return create_generated(item.type, "coalesce({}, {})", selected, item)
+
+    sources = (child.sources[index] for index in sorted(child.find_sources(value)))
+    return [
+        replace(source.map_expressions(select_item), is_collection=True, defines_rows=False)
+        for source in sources
+        if source.size is None and rules.is_limited(source)
+    ]
 
 
 def _measure_join(join: Join, results: _Results, rules: SizeRules) -> Measured:
@@ -309,15 +375,19 @@ def _measure_join(join: Join, results: _Results, rules: SizeRules) -> Measured:
     visible = left.visible_columns + joined.columns[offset:][: len(join.types) - width]
     if not join.outputs_right:
         return _measure_semi_join(join, joined, visible, results, rules)
-    sources = _shift_sources(right.sources, offset)
+    is_subquery = join.kind == "SINGLE" or join.is_correlated
+    sources = [
+        replace(s, is_subquery_value=True) if is_subquery and not s.is_table_row else s
+        for s in _shift_sources(right.sources, offset)
+    ]
     feeds = [frozenset(index + len(left.sources) for index in item) for item in right.feeds]
     sources = [  # A test on a collection selects the rows of the other input by single values
         replace(s, defines_rows=True) if s.is_collection and rules.is_limited(s) else s
         for s in left.sources + sources
     ]
     result = _project(joined, visible, sources, left.feeds + feeds)
+    result = _promote_compared_sources(result, join.conditions, rules)
     # The rows of a lookup table may select or name groups, but they must not select constants.
-    is_subquery = join.kind == "SINGLE" or join.is_correlated
     has_rows = right.has_table_rows or (left.has_table_rows and not is_subquery)
     is_protected = any(map(rules.is_protected, result.sources))
     return replace(result, has_single_rows=is_protected or (has_rows and not all(result.feeds)))
@@ -499,9 +569,45 @@ def _join_residual_matches(join: Join, sources: list[Source]) -> tuple[Relation,
         renumber_columns(item, lambda i: indexes.index(i) if i < width else i - width + offset)
         for item in join.conditions
     )
-    pairs = Join((domain, right), "INNER", conditions)
-    equalities = [Expression("function", "BOOLEAN", NOT_DISTINCT, (k, k)) for k in domain.keys]
-    return _join_matches(join, pairs, equalities, domain.columns, _shift_sources(sources, offset))
+    # All pairs can be quadratic in number, so only values with few sampled subjects get them.
+    sample = _sample_subjects(join, sources)
+    sources = _shift_sources(sources, offset)
+    outputs = _Outputs(offset)
+    sizes = [size for s in sources if (size := _aggregate_source(s, outputs).size)]
+    groups = Aggregate(
+        (Join((domain, sample), "INNER", conditions),), domain.columns, tuple(outputs.expressions)
+    )
+    tests = tuple(create_generated("BOOLEAN", "{} >= {}", size, _REQUIRED_SIZE) for size in sizes)
+    proved = Project((Filter((groups,), tests),), domain.columns)
+    identities = tuple(_test_identity(key, shift_columns(key, offset)) for key in domain.columns)
+    unproved = Join((domain, proved), "ANTI", identities)
+    branches = (
+        Join(inputs, "INNER", conditions) for inputs in ((proved, sample), (unproved, right))
+    )
+    pairs = SetOperation(tuple(branches), "UNION ALL")
+    equalities = [_test_identity(key, key) for key in domain.keys]
+    return _join_matches(join, pairs, equalities, domain.columns, sources)
+
+
+def _test_identity(left: Expression, right: Expression) -> Expression:
+    return Expression("function", "BOOLEAN", NOT_DISTINCT, (left, right))
+
+
+def _sample_subjects(join: Join, sources: list[Source]) -> Relation:
+    """Return the right rows of a few times the required subjects, per value of the equal keys."""
+    right = join.inputs[1]
+    keys = [
+        key
+        for item in join.conditions
+        for key in _split_equalities(replace(join, conditions=(item,)))[1]
+    ]
+    partition = create_list_clause("PARTITION BY " if keys else "", keys)
+    ids = create_list_clause("", [item for source in sources for item in source.ids])
+    rank = create_generated(SIZE_TYPE, "dense_rank() OVER ({} ORDER BY hash({}))", partition, ids)
+    ranked = Window((right,), (rank,))
+    template = f"{{}} // {_SAMPLE_FACTOR} <= {{}}"
+    is_sampled = create_generated("BOOLEAN", template, ranked.columns[-1], _REQUIRED_SIZE)
+    return Project((Filter((ranked,), (is_sampled,)),), right.columns)
 
 
 def _join_compared_size(

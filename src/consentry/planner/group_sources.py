@@ -41,13 +41,14 @@ class Source:
     size: Expression | None = None  # None until the rows are aggregated
     # If set, a group in which this is NULL for every row has no size, since it has no such rows.
     presence: Expression | None = None
-    is_collection: bool = False  # One value holds those of many rows, like that of `list`
+    is_collection: bool = False  # A value holds cells of other rows, as from `list` or `nth_value`
     defines_rows: bool = True  # It is behind the rows themselves, and not only behind some columns
     # The subjects of a subquery that decide a row. A union merges this apart from other kinds.
     is_subquery_match: bool = False
     is_tested_value: bool = False  # It counts the values that a subquery tests, not its rows
     # It is behind the row of an aggregate without keys, or is a union of filter-only sources.
     is_scalar: bool = False
+    is_subquery_value: bool = False  # It is behind the aggregate of a correlated subquery
     is_united: bool = False  # It is behind the rows of a union
     # NULL in a row that lacks this source, as after an outer join or a union. Unlike `presence`, it
     # is not NULL for a row that exists but does not count.
@@ -62,6 +63,10 @@ class Source:
         """Whether its subjects only select rows, and so do not bound the number of those."""
         is_subquery = self.is_subquery_match or self.is_tested_value or self.is_scalar
         return is_subquery and self.has_subject
+
+    @property
+    def is_from_subquery(self) -> bool:
+        return self.is_filter_only or (self.is_subquery_value and self.has_subject)
 
     def map_expressions(self, function: Callable[[Expression], Expression]) -> "Source":
         return replace(
@@ -118,9 +123,11 @@ def measure_union(relation: SetOperation, branches: list[Measured]) -> Measured:
             return None
         return append([(getattr(part, name) or ALWAYS_PRESENT) if part else None for part in parts])
 
-    row_pairings = _list_pairings(
-        [[s for s in b.sources if not s.is_subquery_match] for b in branches]
-    )
+    def is_paired(source: Source) -> bool:
+        is_correlation_key = source.is_subquery_value and not source.tables
+        return not (source.is_subquery_match or is_correlation_key)
+
+    row_pairings = _list_pairings([list(filter(is_paired, b.sources)) for b in branches])
     positions = {parts: position for position, parts in enumerate(dict.fromkeys(row_pairings))}
     feeds = []
     for index in range(len(relation.types)):
@@ -148,7 +155,7 @@ def measure_union(relation: SetOperation, branches: list[Measured]) -> Measured:
             replace(
                 source,
                 is_tested_value={part.is_tested_value for part in subjects} == {True},
-                is_scalar={part.is_filter_only for part in subjects} == {True},
+                is_scalar={part.is_from_subquery for part in subjects} == {True},
                 is_united=defines_rows,
                 row_marker=merge_markers(parts, "row_marker"),
             )
@@ -197,18 +204,18 @@ def _list_pairings(branches: Sequence[Sequence[Source]]) -> list[_Pairing]:
     If a branch has several candidates, as in a self-join, each pairing has to be large enough.
     """
 
-    def get_names(source: Source) -> frozenset[str]:
-        return frozenset(table.table for table in source.tables)
+    def get_names(source: Source) -> frozenset[tuple[str, bool]]:
+        return frozenset((table.table, source.is_from_subquery) for table in source.tables)
 
     names = [set(map(get_names, sources)) for sources in branches if sources]
-    candidates: dict[frozenset[str] | None, list[list[Source | None]]] = {}
+    candidates: dict[frozenset[tuple[str, bool]] | None, list[list[Source | None]]] = {}
     for position, sources in enumerate(branches):
         for source in sources:
             key = get_names(source) if all(get_names(source) in item for item in names) else None
             candidates.setdefault(key, [[] for _ in branches])[position].append(source)
     pairings: list[_Pairing] = []
     for choices in candidates.values():
-        if all(source and source.is_filter_only for items in choices for source in items):
+        if all(source and source.is_from_subquery for items in choices for source in items):
             for items, sources in zip(choices, branches, strict=True):
                 if not items:  # A branch without a subquery counts its own rows instead
                     items.extend(sources)

@@ -38,7 +38,11 @@ from consentry.planner.relations import (
     WorkingTable,
     list_relations,
 )
-from consentry.planner.total_expressions import can_reveal_by_failure, can_select_failing_value
+from consentry.planner.total_expressions import (
+    can_reveal_by_failure,
+    can_select_failing_value,
+    has_uniform_cost,
+)
 
 # The two additional marks accompany `group` and `aggregate` where the result shows the key or the
 # statistic. Unlike a count, a sum over one row is that row's value.
@@ -87,7 +91,8 @@ def trace_columns(roots: Mapping[Relation, Demand]) -> dict[Relation, Demand]:
 def trace_failures(roots: Mapping[Relation, Demand]) -> dict[Relation, Demand]:
     """Return the demands if every expression under `roots` that may fail were returned.
 
-    A saved step evaluates its unread columns, and DuckDB evaluates some others.
+    A saved step evaluates its unread columns, and DuckDB evaluates some others. An expression
+    that cannot fail counts as a filter unless its cost is proved uniform.
     """
     demands = dict(roots)
     for relation in list_relations(roots):
@@ -97,11 +102,16 @@ def trace_failures(roots: Mapping[Relation, Demand]) -> dict[Relation, Demand]:
         elif isinstance(relation, Aggregate):
             expressions = relation.aggregates
         computed = enumerate(expressions, len(relation.types) - len(expressions))
-        indexes = (
-            i for i, e in computed if can_reveal_by_failure(e) or can_select_failing_value(e)
+        demands.setdefault(
+            relation, {i: uses for i, e in computed if (uses := _classify_unread(e))}
         )
-        demands.setdefault(relation, demand_columns(indexes, OUTPUT))
     return trace_columns(demands)
+
+
+def _classify_unread(expression: Expression) -> Uses:
+    if can_reveal_by_failure(expression) or can_select_failing_value(expression):
+        return OUTPUT
+    return NO_USES if has_uniform_cost(expression) else _FILTER
 
 
 def demand_columns(indexes: Iterable[int], uses: Uses = NO_USES) -> Demand:

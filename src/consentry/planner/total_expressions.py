@@ -22,11 +22,20 @@ from consentry.planner.expressions import (
 from consentry.planner.predicates import strip_casts
 
 _OPERATORS = ("AND", "OR", "NOT", "IN", "NOT IN", "IS NULL", "IS NOT NULL", "COALESCE", "CASE")
+_TEXT_FUNCTIONS = ("lower", "upper", "trim", "length")
+_TIME_PARTS = ("hour", "minute")
+_INTERVAL_PARTS = (*_TIME_PARTS, "year", "quarter", "month", "day")
+_DATE_PARTS = (
+    *_INTERVAL_PARTS,
+    *("week", "dayofweek", "dayofmonth", "dayofyear", "isodow", "isoyear", "yearweek"),
+)
+_UNARY_FUNCTIONS = _TEXT_FUNCTIONS + _DATE_PARTS
 _FUNCTIONS = frozenset(
-    """~~ !~~ ~~* !~~* contains starts_with ends_with prefix suffix lower upper trim length
-    year quarter month week day hour minute dayofweek dayofmonth dayofyear isodow isoyear
-    yearweek""".split()  # noqa: SIM905
-).union(COMPARISONS)
+    "~~ !~~ ~~* !~~* contains starts_with ends_with prefix suffix".split()  # noqa: SIM905
+).union(COMPARISONS, _UNARY_FUNCTIONS)
+_UNIFORM_OPERATIONS = frozenset(
+    ("NOT", "IS NULL", "IS NOT NULL", "date_trunc", "/", "//", "%", "floor", "ceil")
+).union(COMPARISONS, ("substr", "substring", "left", "right"))
 # Also total, and common in a filter on a join key. A safe form admits none of them.
 _KEY_FUNCTIONS = ("hash", "md5", "sha256", "concat", "||")
 _PATTERN_FUNCTIONS = ("regexp_matches", "regexp_full_match")  # With a constant pattern
@@ -108,6 +117,23 @@ def can_select_failing_value(expression: Expression) -> bool:
         if (column_count > 1 and has_time) or not _is_always_storable(part):
             return True
     return False
+
+
+def has_uniform_cost(expression: Expression) -> bool:
+    """Return whether no test of a value decides what `expression` evaluates, or its size.
+
+    Otherwise, the duration of a run or a limit on its resources can show the outcome of that test.
+    """
+    if expression.kind == "column" or not get_column_indexes(expression):
+        return True
+    name, children = expression.name, expression.children
+    is_listed = (
+        expression.kind == "cast"
+        or name in _UNIFORM_OPERATIONS
+        or (name in _UNARY_FUNCTIONS and len(children) == 1)
+        or (name == "COALESCE" and not get_column_indexes(*children[1:]))  # It tests only for NULL
+    )
+    return is_listed and all(map(has_uniform_cost, children))
 
 
 def _is_always_storable(expression: Expression) -> bool:
@@ -196,7 +222,18 @@ def _is_total_operation(expression: Expression, digit_count_max: int) -> bool:
         others = [strip_casts(child) for child in children]
         del others[1 if name == "date_trunc" else 0]
         return all(item.kind == "constant" and pattern.fullmatch(item.name) for item in others)
+    if name in _DATE_PARTS:
+        return name in _list_defined_parts(children[0].type)
     return name in _FUNCTIONS or (name in _DOUBLE_FUNCTIONS and expression.type == "DOUBLE")
+
+
+def _list_defined_parts(type_name: str) -> tuple[str, ...]:
+    """DuckDB binds some other parts of `type_name` too, and then fails on each row."""
+    if type_name == "DATE" or type_name.startswith("TIMESTAMP"):
+        return _DATE_PARTS
+    if type_name == "INTERVAL":
+        return _INTERVAL_PARTS
+    return _TIME_PARTS if type_name.startswith("TIME") else ()
 
 
 def _is_widening(source: str, target: str, digit_count_max: int) -> bool:

@@ -33,7 +33,7 @@ _PATTERN_ARGUMENT = re.compile(rf"\bmatches\s*\(\s*[rR]?{STRING_LITERAL_PATTERN}
 _ITEM_ACCESS = re.compile(r"\.(all|exists|exists_one|filter|map)\s*\(|\bin\s+contract\.|[\w\]]\[\d")
 
 
-def list_possible_values(value: Any, expression: str) -> list[Any]:
+def list_possible_values(value: Any, expression: str, *, is_used_as_list: bool) -> list[Any]:
     """Return copies of `value` in which it, or its items, become a literal that they may denote."""
     values: list[Any] = []
     literals = list_string_literals(_PATTERN_ARGUMENT.sub("", expression))
@@ -46,11 +46,16 @@ def list_possible_values(value: Any, expression: str) -> list[Any]:
             values.append(
                 [literal if v not in literals and _may_denote(v, literal) else v for v in value]
             )
-    if _is_nested_text(value) and value not in literals:
-        for text in _LIST_LITERAL.findall(expression):
-            if text.startswith("["):
-                with suppress(ValueError, SyntaxError):  # It has an item that is no literal
-                    values.append(ast.literal_eval(text))
+    lists = [text for text in _LIST_LITERAL.findall(expression) if text.startswith("[")]
+    # Under `IN $name`, text selects what a list of its substrings does.
+    if (is_used_as_list and isinstance(value, str)) or (
+        _is_nested_text(value) and value not in literals
+    ):
+        for text in lists:
+            with suppress(ValueError, SyntaxError):  # It has an item that is no literal
+                values.append(ast.literal_eval(text))
+    elif is_used_as_list and isinstance(value, list) and not (lists or tests_items):
+        values += [literal for literal in literals if literal in value]
     return [item for item in values if item != value]
 
 

@@ -16,8 +16,8 @@ from consentry.model.views import DecisionAction
 from consentry.policy.document import Policy, Rule, Template, matches_member
 from consentry.policy.expressions import EvaluationError
 from consentry.policy.guards import create_form_request, find_guard_violations
-from consentry.policy.parameter_readings import iter_possible_readings, iter_readings
-from consentry.policy.parameter_uses import is_used_as_list
+from consentry.policy.parameter_readings import is_boolean, iter_possible_readings, iter_readings
+from consentry.policy.parameter_uses import is_converted_to_text, is_used_as_list
 from consentry.policy.variables import RULE_DIALECT, VARIABLES, get_column_uses, respell_parameters
 
 # Raised by each release that refuses what an earlier one approved. An approval of a lower version
@@ -245,6 +245,7 @@ class _Matcher:
             if name not in parameters or not limits.allows_value(
                 get_python_value(parameters[name]),
                 is_used_as_list=is_used_as_list(self._contract.computation, name),
+                is_converted_to_text=is_converted_to_text(self._contract.computation, name),
             ):
                 self.notes.append(f"${name} is outside the limits of template {template.name!r}")
                 return False
@@ -265,12 +266,18 @@ class _Matcher:
         written = respell_parameters(self._get_variable(_PARAMETERS), expression)
         is_match = evaluate_with(written)
         for reading in iter_readings(written, expression):
+            names = [name for name in written if reading[name] is not written[name]]
             try:
                 if evaluate_with(reading) == is_match:
                     continue
             except EvaluationError:
+                # A rule that fails on a number in place of a Boolean takes it for a Boolean.
+                booleans = {name: written[name] for name in names if is_boolean(written[name])}
+                with suppress(EvaluationError):
+                    if booleans and evaluate_with(reading | booleans) == is_match:
+                        continue
                 self.is_unknown = not is_match
-            self.ambiguous_names = [f"${n}" for n in written if reading[n] is not written[n]]
+            self.ambiguous_names = [f"${name}" for name in names]
             return True
         with suppress(EvaluationError):
             readings = iter_possible_readings(written, expression, self._contract.computation)

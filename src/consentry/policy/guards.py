@@ -44,6 +44,13 @@ def create_form_request(
     aggregate_only_columns = tuple(
         name for name in get_column_uses(contract, member) if is_aggregate_only(policy, *name)
     )
+    secret_subjects = tuple(
+        (table, column)
+        for table, column in get_column_uses(contract, member)
+        if column == policy.get_subject(table)
+        and (allowed := policy.get_allowed_uses(table, column)) is not None
+        and set(allowed) <= {"aggregate"}
+    )
     return FormRequest(
         contract.computation,
         contract.parameters,
@@ -51,6 +58,7 @@ def create_form_request(
         _list_interested_owners(contract, member),
         join_columns,
         aggregate_only_columns,
+        secret_subjects,
     )
 
 

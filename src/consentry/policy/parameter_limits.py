@@ -25,12 +25,17 @@ class ParameterLimits(Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
     values: Any = None  # A list
     max_items: int | None = None
 
-    def allows_value(self, value: Any, *, is_used_as_list: bool = False) -> bool:
+    def allows_value(
+        self, value: Any, *, is_used_as_list: bool = False, is_converted_to_text: bool = False
+    ) -> bool:
         items = value if isinstance(value, list) else [value]
         # Text can hold any number of items, since `name IN $text` tests for a substring.
         if self.max_items is not None and (isinstance(value, str) or len(items) > self.max_items):
             return False
-        if self.values is not None and is_used_as_list and isinstance(value, str):
+        changes_items = (is_used_as_list and isinstance(value, str)) or (
+            is_converted_to_text and isinstance(value, list)
+        )
+        if changes_items and (self.values, self.min, self.max) != (None, None, None):
             return False
         return all(map(self._allows_item, items))
 

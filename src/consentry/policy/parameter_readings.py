@@ -19,7 +19,7 @@ from consentry.policy.expressions import (
     EvaluationError,
     list_string_literals,
 )
-from consentry.policy.parameter_uses import list_cast_scales
+from consentry.policy.parameter_uses import is_used_as_list, list_cast_scales
 from consentry.policy.time_readings import list_time_readings
 
 _READING_COUNT_MAX = 256
@@ -62,7 +62,8 @@ def iter_possible_readings(
     values = {name: [value] for name, value in parameters.items()}
     for name, value in parameters.items():
         if text := _select_terms(terms, name):
-            values[name] += list_possible_values(value, text)
+            may_be_list = is_used_as_list(computation, name)
+            values[name] += list_possible_values(value, text, is_used_as_list=may_be_list)
             for scale, mode in product(list_cast_scales(computation, name), _ROUNDING_MODES):
                 if (rounded := _round_value(value, scale, mode)) not in values[name]:
                     values[name].append(rounded)
@@ -70,6 +71,11 @@ def iter_possible_readings(
         raise EvaluationError(f"its parameters have over {_READING_COUNT_MAX} possible readings")
     for reading in islice(product(*values.values()), 1, None):
         yield dict(zip(values, reading, strict=True))
+
+
+def is_boolean(value: Any) -> bool:
+    """Return whether `value` is a Boolean or a list of them."""
+    return any(map(is_boolean, value)) if isinstance(value, list) else isinstance(value, bool)
 
 
 def _round_value(value: Any, scale: int, mode: str) -> Any:

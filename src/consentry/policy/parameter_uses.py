@@ -1,35 +1,74 @@
-"""Finds uses of a parameter in the text of statements. The node process does not import DuckDB.
+"""Bounds how statements may use a parameter, from their tokens. The node does not import DuckDB.
 
-The plain spellings suffice: a limit on a value restricts only SQL that the owner has reviewed.
+Only the listed forms show which operation receives a parameter. From any other position, such as a
+column of a CTE, it may reach every operation of its statement.
 """
 
 import re
+from collections.abc import Iterator
 
 from consentry.model.plan import PlanRequest
+from consentry.model.sql import normalize_tokens
 
-_GAP = r"(?:\s|/\*[^*]{0,200}+\*/|--[^\n]{0,200}+\n){0,200}+"  # Bounded, for a linear search
-_EXACT_TYPE = (
-    r"(?:U?(?:TINY|SMALL|BIG|HUGE)?INT(?:EGER|\d*)\b"
-    r"|(DEC|DECIMAL|NUMERIC)\b\s*(?:\(\s*(\d+)\s*(?:,\s*(\d\d?)\s*)?\))?)"
+_OPERATOR = r"(?:[-+*/%<>=!]+|(?:not )?i?like|between)"
+_COLUMN = r"\w+(?: \. \w+)?"
+# In these patterns, `{0}` is the parameter.
+_SCALAR_USES = (
+    rf" (?:{_OPERATOR}|between \S+ and) {{0}}(?: :: double)?(?! (?:\[|\.|::))",
+    rf"(?<! in) {{0}}(?= {_OPERATOR} )",
+    r" (?:in|lower|upper|date_trunc) \( {0}(?= [,)])",
+    r" (?:limit|offset) {0}(?! (?:\[|\.|::))",
+    rf" (?:contains|starts_with|ends_with|strftime|quantile\w*) \( {_COLUMN} , {{0}} \)",
+)
+_LIST_USES = (r" in {0}(?! ::)", r" (?:any|all|unnest|(?:list_)?contains) \( {0}(?= [,)])")
+_CAST_USE = r" {0}(?= :: )| (?:try_)?cast \( {0}(?= as )"
+# DuckDB defines these for both text and lists. A literal or another parameter is no alias.
+_LIST_OPERATION = (
+    r" (?:in(?! \()|(?:contains|len|(?:char_|character_)?length"
+    r"|(?:array|list)_(?:extract|element|slice)) \()(?= {0}| [^$'\[])"
+    r"|(?<! in)(?<=[\w)\]\"]) \[ (?!\])"
+)
+_TEXT_CONVERSION = re.compile(
+    r" (?:::|as) (?:n?varchar|text|string|(?:bp)?char|character|json) (?!\[)"
+    r"| (?:format|printf|concat_ws) \("
+)
+_EXACT_CAST = re.compile(
+    r" (?:::|as) (?:u?(?:tiny|small|big|huge|var)?int(?:eger|egral|\d*)|long|short|signed|oid"
+    r"|bignum|(dec|decimal|numeric)(?: \( (\d+)(?: , (\d\d?))? \))?)(?= )"
 )
 _DEFAULT_DECIMAL_SCALE = 3  # DuckDB's
 
 
 def is_used_as_list(computation: PlanRequest, name: str) -> bool:
-    """Return whether the SQL searches or indexes `$name`, which for text selects a substring."""
-    use = rf"\${re.escape(name)}\b"
-    pattern = rf"\b(?:IN|contains\s*\(){_GAP}{use}|{use}{_GAP}(?:\[|\.contains\b)"
-    return bool(_find_matches(computation, pattern))
+    """Return whether the SQL may search or index `$name`, which for text selects a substring."""
+    pattern = _LIST_OPERATION.format(_format_parameter(name))
+    texts = _iter_remaining_texts(computation, name, *_SCALAR_USES, _CAST_USE)
+    return any(re.search(pattern, text) for text in texts)
+
+
+def is_converted_to_text(computation: PlanRequest, name: str) -> bool:
+    """Return whether the SQL may convert `$name` to text, which for a list equals no item."""
+    texts = _iter_remaining_texts(computation, name, *_SCALAR_USES, *_LIST_USES)
+    return any(map(_TEXT_CONVERSION.search, texts))
 
 
 def list_cast_scales(computation: PlanRequest, name: str) -> set[int]:
-    """Return the scale of each integer or decimal type to which the SQL casts `$name`."""
-    pattern = rf"\${re.escape(name)}\b{_GAP}(?:::|AS\b){_GAP}{_EXACT_TYPE}"
+    """Return the scale of each integer or decimal type to which the SQL may cast `$name`."""
     return {
         _DEFAULT_DECIMAL_SCALE if decimal and not width else int(scale or 0)
-        for decimal, width, scale in (m.groups() for m in _find_matches(computation, pattern))
+        for text in _iter_remaining_texts(computation, name, *_SCALAR_USES, *_LIST_USES)
+        for decimal, width, scale in _EXACT_CAST.findall(text)
     }
 
 
-def _find_matches(computation: PlanRequest, pattern: str) -> list[re.Match[str]]:
-    return [m for _, sql in computation.queries for m in re.finditer(pattern, sql, re.IGNORECASE)]
+def _format_parameter(name: str) -> str:
+    return rf"\${re.escape(name.lower())}(?= )"
+
+
+def _iter_remaining_texts(computation: PlanRequest, name: str, *safe_uses: str) -> Iterator[str]:
+    """Yield the tokens of each statement that has a use of `$name` outside `safe_uses`."""
+    parameter = _format_parameter(name)
+    for _, sql in computation.queries:
+        text = re.sub("|".join(safe_uses).format(parameter), " ''", normalize_tokens(sql))
+        if re.search(parameter, text):
+            yield text

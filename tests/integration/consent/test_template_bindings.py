@@ -8,6 +8,7 @@ from tests.integration.consent.helpers import (
     create_contract,
     create_policy,
     wait_for_review,
+    wait_until,
 )
 
 TABLE = pyarrow.table({"id": [1, 2], "status": ["active", "withdrawn"]})
@@ -55,16 +56,78 @@ def test_name_that_binds_to_another_table_needs_an_officer(alliance, submit_temp
 @pytest.mark.parametrize(
     ("sql", "expected_row_count"),
     [
-        ("SELECT status FROM alliance.customers JOIN alliance.narrow USING (id)", 8),
+        ("SELECT c.status FROM alliance.customers c JOIN alliance.narrow USING (id)", 8),
+        ("SELECT count(*) AS statuses FROM (SELECT DISTINCT * FROM alliance.narrow)", 1),
         (
             "FROM alliance.narrow WHERE id IN "
             "(SELECT id FROM alliance.customers WHERE status = 'active')",
             2,
         ),
     ],
-    ids=["only_valid_binding", "star"],
+    ids=["only_valid_binding", "longer_name", "star"],
 )
 def test_omitted_column_without_another_binding_is_approved(
     submit_template, sql, expected_row_count
 ):
     assert submit_template(sql).fetch_result(TIMEOUT_SECONDS).num_rows == expected_row_count
+
+
+@pytest.mark.parametrize(
+    ("table", "condition"),
+    [
+        ("narrow", "status IN (SELECT status FROM {})"),
+        ("consents", "EXISTS (FROM {} s WHERE s.id = c.id AND status = 'active')"),
+    ],
+    ids=["dropped", "added"],
+)
+def test_name_that_the_requester_can_rebind_needs_an_officer(
+    alliance, submit_template, table, condition
+):
+    run = submit_template(
+        f"SELECT c.id FROM bank_02.customers c WHERE {condition.format(f'bank_01.{table}')}"
+    )
+    officer = alliance.connect("bank_02", "officer")
+    wait_for_review(officer, run)
+    assert f"{table}.status" in officer.get_contract(run.contract_id).message
+
+
+@pytest.mark.parametrize(
+    "clause",
+    [
+        "WHERE id IN (SELECT id FROM bank_01.narrow) AND status = 'active'",
+        "WHERE id IN (SELECT id FROM bank_01.consents) AND status = 'active'",
+        "WHERE EXISTS (FROM bank_01.consents s WHERE s.id = c.id AND s.status = 'active')",
+        "JOIN (FROM bank_01.narrow) USING (id) WHERE status = 'active'",
+    ],
+)
+def test_requester_table_without_another_binding_is_approved(submit_template, clause):
+    run = submit_template(f"SELECT status FROM bank_02.customers c {clause}")
+    assert run.fetch_result(TIMEOUT_SECONDS).to_pylist() == [{"status": "active"}]
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT id FROM alliance.narrow JOIN bank_01.consents USING (id) WHERE status = 'active'",
+        "SELECT (SELECT status FROM alliance.narrow LIMIT 1) AS band "
+        "FROM (SELECT id AS status FROM bank_02.customers)",
+        "SELECT status, (SELECT status FROM bank_01.narrow LIMIT 1) AS band FROM bank_02.customers",
+    ],
+    ids=["joined_table", "other_type", "requester_table"],
+)
+def test_rebound_output_or_joined_column_needs_an_officer(alliance, submit_template, sql):
+    officer, run = alliance.connect("bank_02", "officer"), submit_template(sql)
+    wait_for_review(officer, run)
+    assert "narrow.status" in officer.get_contract(run.contract_id).message
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hash covers no binding")
+def test_added_column_with_the_name_of_a_join_key_needs_an_officer(submit_template):
+    run = submit_template(
+        "SELECT c.id FROM bank_02.customers c JOIN bank_02.consents USING (status) "
+        "WHERE EXISTS (FROM bank_01.consents s WHERE s.id = c.id AND status = 'active')"
+    )
+    wait_until(
+        lambda: run.get_status().is_finished or "review" in run.get_status().wait_reasons.values()
+    )
+    assert not run.get_status().is_finished

@@ -20,6 +20,7 @@ MONTHS = pandas.Series(pandas.period_range("2026-01", periods=3, freq="M"), name
         ({"total": TOTALS, "count": ROWS.account.value_counts()}, "indexes"),
         ({"first": TOTALS.head(1), "last": TOTALS.tail(1)}, "indexes"),
         ({"account": ROWS.account, "total": ROWS.amount.sort_values().cumsum()}, "indexes"),
+        ({"sent": TOTALS.rename({101: 0, 202: 1}), "received": TOTALS.rename({101: 0})}, "indexes"),
         ({"month": MONTHS}, "periods"),
         (ROWS.groupby(MONTHS).sum(), "periods"),
     ],

@@ -155,3 +155,16 @@ def test_sum_that_repetition_overflows_in_a_dropped_group_is_not_a_safe_form():
         run_query(high, sql.format(33))
     assert "can overflow" in find_defect(high, sql.format(33))
     assert find_defect(high, sql.format(2)) is None
+
+
+@pytest.mark.parametrize(
+    ("column", "is_safe"),
+    [("CASE WHEN id > 5 THEN 'ab' END LIKE '%a'", False), ("id > 5", True), ("id AS copy", True)],
+)
+def test_counted_secret_subject_cannot_decide_what_is_evaluated(banks, column, is_safe):
+    sql = f"WITH t AS (SELECT id, {column} FROM bank_02.accounts) SELECT count(DISTINCT id) FROM t"
+    request = create_request(banks, sql)
+    form_request = FormRequest(request, (), request.group_guard.tables, ())
+    assert find_form_defect(form_request) is None
+    defect = find_form_defect(replace(form_request, secret_subjects=(("accounts", "id"),)))
+    assert (defect is None) == is_safe

@@ -43,12 +43,15 @@ def banks():
     return Alliance(tuple(STARTS), setup_sql)
 
 
-def create_request(banks, sql, uncounted=("bank_01",), subject="id", omits=False):
-    request = banks.create_request(sql, VALUES, subjects={"accounts": subject})
+def create_request(
+    banks, sql, uncounted=("bank_01",), subject="id", omits=False, other_subjects=None
+):
+    subjects = {"accounts": subject} | (other_subjects or {})
+    request = banks.create_request(sql, VALUES, subjects=subjects)
     tables = tuple(
         (item.owner, item.table)
         for item in request.tables
-        if item.table == "accounts" and item.owner in (None, "bank_02")
+        if item.table in subjects and item.owner in (None, "bank_02")
     )
     return replace(request, group_guard=GroupGuard(tables, uncounted, omits))
 

@@ -55,14 +55,20 @@ def test_saved_column_with_valid_constants_has_no_use(alliance):
         ("src > 5 AND day::TIMESTAMP IS NULL", "output"),
         ("CASE WHEN src > 5 THEN text END", "output"),
         ("CASE WHEN src > 5 THEN repeat('x', 1000000) END", "output"),
-        ("CASE WHEN src > 5 THEN 'high' WHEN src > 2 THEN 'low' END", ""),
-        ("CASE WHEN src > 5 AND text = 'a' THEN dst ELSE 0 END", ""),
+        ("CASE WHEN src > 5 THEN 'high' WHEN src > 2 THEN 'low' END", "filter"),
+        ("CASE WHEN src > 5 AND text = 'a' THEN dst ELSE 0 END", "filter"),
+        ("src > 5 AND contains(repeat('a', 1000), text)", "filter"),
+        ("src < 5 OR text LIKE '%a'", "filter"),
+        ("src // 10 > dst", ""),
+        ("CASE WHEN src > 5 THEN dayofweek(span) END", "output"),
+        ("CASE WHEN src > 5 THEN day(span) END", "filter"),
     ],
 )
 def test_saved_column_that_selects_a_failing_value_counts_as_output(alliance, column, expected_use):
     sql = (
         f"WITH s AS (SELECT id, {column} FROM alliance.payments, (VALUES "
-        "(DATE '5000000-01-01', 'a'), (DATE '2000-01-01', 'b')) v(day, text)) SELECT id FROM s"
+        "(DATE '5000000-01-01', 'a'), (DATE '2000-01-01', 'b')) v(day, text), "
+        "(VALUES (INTERVAL 1 DAY), (INTERVAL 2 DAY)) spans(span)) SELECT id FROM s"
     )
     assert f"src:{expected_use}" in format_usage(alliance.plan(sql, save=["s"])).split()
 

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.unit.planner.execution import Alliance
 from tests.unit.planner.test_group_guards import SIZE_MIN, banks, list_rows, run_query
 
 __all__ = ["banks"]
@@ -314,6 +315,9 @@ def test_many_unmatched_keys_of_one_subject_are_refused(banks):
         "guess IN (SELECT balance FROM {0} WHERE id = 7)",
         "guess IN (SELECT balance FROM {0} WHERE id = 7 EXCEPT SELECT 0)",
         "guess IN (SELECT max(balance) FROM {0} WHERE id = 7)",
+        "guess = (SELECT max(balance) FROM {0} WHERE id = 7 + 0 * amount)",
+        "guess = (SELECT sum(balance) FILTER (id = 7) FROM {0})",
+        "guess = (SELECT sum(balance) FILTER (id = 7) FROM {0} WHERE id > 0 * amount)",
     ],
 )
 @pytest.mark.parametrize(
@@ -331,3 +335,72 @@ def test_uncounted_rows_of_a_union_do_not_complete_a_subquery(banks, template, t
         f"WHERE {test.format(ACCOUNTS)}"
     )
     assert run_query(banks, template.format(matches), is_strict=False) == "small"
+
+
+@pytest.mark.parametrize(
+    "clause",
+    [
+        "WHERE guess <= ({})",
+        "WHERE guess <= ({} WHERE id > 0 * amount)",
+        "JOIN ({} GROUP BY id % 2) ON guess <= total",
+        ", ({}) ORDER BY abs(guess - total) LIMIT 60",
+    ],
+)
+def test_filter_narrows_an_aggregate_that_only_selects_rows(banks, clause):
+    subquery = f"SELECT sum(balance) FILTER (id = 7) AS total FROM {ACCOUNTS}"
+    sql = (
+        "SELECT max(guess) FROM (SELECT guess FROM (SELECT 1259 + amount % 2 AS guess, amount "
+        f"FROM bank_01.payments) {clause.format(subquery)})"
+    )
+    assert run_query(banks, sql, is_strict=False) == "small"
+    sql = sql.replace("id = 7", "id > 7")
+    assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
+
+
+def test_subjects_without_a_filtered_row_are_counted(banks):
+    sql = (
+        f"SELECT count(*) FROM (SELECT id FROM {ACCOUNTS} GROUP BY id "
+        "HAVING count(*) FILTER (fee > 0) = 0)"
+    )
+    assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
+
+
+@pytest.mark.parametrize("branch", ["balance FROM {0}", "amount FROM bank_02.payments"])
+@pytest.mark.parametrize(
+    "test",
+    [
+        "account IN (SELECT id FROM {0})",
+        "amount < (SELECT avg(balance) FROM {0})",
+        "amount < (SELECT avg(balance) FROM {0} WHERE id % 2 = account % 2)",
+    ],
+)
+def test_each_large_branch_of_a_union_with_a_subquery_is_delivered(banks, test, branch):
+    sql = (
+        "SELECT kind, sum(amount) FROM (SELECT 'a' AS kind, amount FROM bank_02.payments "
+        f"WHERE {test} UNION ALL SELECT 'b', {branch}) GROUP BY 1"
+    ).format(ACCOUNTS)
+    rows = run_query(banks, sql, is_strict=False, other_subjects={"payments": "account"})
+    assert rows == list_rows(banks.pooled, sql)
+
+
+@pytest.mark.parametrize(("bound", "is_large"), [(0, True), (990, True), (991, False)])
+def test_residual_matches_count_inside_and_outside_the_sample(bound, is_large):
+    loaded = Alliance(
+        ("bank_02",),
+        "CREATE TABLE bank_02.accounts AS SELECT i AS id, 1 AS region FROM range(1000) t(i);"
+        f"CREATE TABLE bank_02.payments AS SELECT {bound} AS amount, 1 AS origin FROM range(20);",
+    )
+    sql = (
+        f"SELECT count(*) FROM bank_02.payments SEMI JOIN {ACCOUNTS} "
+        "ON region = origin AND id >= amount"
+    )
+    assert run_query(loaded, sql, is_strict=False) == ([(20,)] if is_large else "small")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a branch lacks the limited table")
+def test_union_of_a_limited_join_and_an_unlimited_table_is_delivered(banks):
+    sql = (
+        f"SELECT kind, count(*) FROM (SELECT 1 AS kind FROM bank_02.payments JOIN {ACCOUNTS} "
+        "ON id = account UNION ALL SELECT 2 FROM bank_02.payments) GROUP BY 1"
+    )
+    assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)

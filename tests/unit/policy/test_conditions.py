@@ -275,3 +275,71 @@ def test_reject_rule_binds_a_converted_value(operand, literal, value, expected_a
     rule = {"name": "first", "when": f"contract.parameters.value == {literal}", "action": "reject"}
     contract = create_contract(sql=f"FROM t WHERE x = {operand}", values={"value": value})
     assert evaluate_policy(contract, rules=[rule, RULE]).action == expected_action
+
+
+ALIAS_SQL = "WITH p AS (SELECT $value AS alias) FROM t, p WHERE "
+
+
+@pytest.mark.parametrize(
+    ("sql", "value", "expected_action"),
+    [
+        (ALIAS_SQL + "contains(alias, status)", "inactive", "review"),
+        (ALIAS_SQL + "status IN p.alias", "inactive", "review"),
+        (ALIAS_SQL + "status = alias[1]", "inactive", "review"),
+        (ALIAS_SQL + "status <> alias::TEXT", ["inactive"], "review"),
+        ("FROM t WHERE status IN /** a /* = */ b */ $value", "inactive", "review"),
+        ('FROM t WHERE "contains"(coalesce($value, NULL), status)', "inactive", "review"),
+        ("FROM t WHERE ($value).contains(status)", "inactive", "review"),
+        ("FROM t WHERE status > list_extract($value, 1)", "inactive", "review"),
+        ("FROM t WHERE status <> $value::VARCHAR", ["inactive"], "review"),
+        ("FROM t WHERE status <> CAST($value AS VARCHAR)", [], "review"),
+        (ALIAS_SQL + "contains(alias, status)", ["inactive"], "approve"),
+        (ALIAS_SQL + "status = alias AND a IN (1) AND b IN $b AND c IN [1]", "inactive", "approve"),
+        (ALIAS_SQL + "status = alias AND memo <> 'in x' -- IN $value", "inactive", "approve"),
+        ("FROM t WHERE status <> $value::VARCHAR AND length(memo) > 1", "inactive", "approve"),
+        ("FROM t WHERE $value = status AND contains(memo, 'a')", "inactive", "approve"),
+        ("SELECT id::VARCHAR FROM t WHERE status = ANY($value)", ["inactive"], "approve"),
+        ("SELECT id::VARCHAR FROM t WHERE status IN $value", ["inactive"], "approve"),
+        ("FROM t WHERE list_contains($value::VARCHAR[], status)", ["inactive"], "approve"),
+    ],
+)
+def test_values_bind_every_operation_that_a_parameter_may_reach(sql, value, expected_action):
+    contract = create_contract(sql=sql, values={"value": value})
+    limits = {"value": {"values": ["inactive"]}}
+    template = TEMPLATE | {"hash": get_template_hash(contract), "parameters": limits}
+    assert evaluate_policy(contract, templates=[template]).action == expected_action
+
+
+@pytest.mark.parametrize(
+    ("sql", "when", "value", "expected_action"),
+    [
+        ("FROM t WHERE name IN $value", '{} == ["Name42"]', "Name42", "review"),
+        ("FROM t WHERE name IN $value", '{} == ["Name42"]', "a Name42", "review"),
+        ("FROM t WHERE name IN $value", '"Name42" in {}', "a Name42", "review"),
+        ("FROM t WHERE name IN $value", '{} == "Name42"', ["Name42"], "review"),
+        ("FROM t WHERE name IN $value", '{} == ["Name42"]', ["Name42"], "reject"),
+        ("FROM t WHERE name IN $value", '{} == ["Name42"]', ["Name4"], "approve"),
+        ("FROM t WHERE name = $value", '{} in ["Name42"]', "Name4", "approve"),
+        (ALIAS_SQL + "id = alias::BIGINT", "{} == 1", 1.4, "review"),
+        ("FROM t WHERE id = ($value)::LONG", "{} == 1", 1.4, "review"),
+        ("FROM t WHERE id = $value::DOUBLE::INT", "{} == 1", 1.4, "review"),
+        ("SELECT id::INT FROM t WHERE rate BETWEEN 0 AND $value", "{} == 1", 1.4, "approve"),
+        ("SELECT quantile_cont(amount, $value)::INT FROM t", "{} == 1", 0.9, "approve"),
+    ],
+)
+def test_reject_rule_binds_every_operation_that_a_parameter_may_reach(
+    sql, when, value, expected_action
+):
+    rule = {"name": "first", "when": when.format("contract.parameters.value"), "action": "reject"}
+    contract = create_contract(sql=sql, values={"value": value})
+    assert evaluate_policy(contract, rules=[rule, RULE]).action == expected_action
+
+
+@pytest.mark.parametrize(
+    ("when", "value"),
+    [("{0} ? contract.max_runs >= 1 : false", True), ("{0}.all(d, d) && size({0}) <= 1", [True])],
+)
+def test_boolean_is_no_number_where_a_rule_needs_a_boolean(when, value):
+    rule = RULE | {"when": when.format("contract.parameters.value")}
+    contract = create_contract(values={"value": value})
+    assert evaluate_policy(contract, rules=[rule]).action == "approve"

@@ -111,7 +111,11 @@ def _check_columns(columns: dict[Any, Any]) -> None:
             )
     if pandas := sys.modules.get("pandas"):
         indexes = [item.index for item in columns.values() if isinstance(item, pandas.Series)]
-        labelled = [item for item in indexes if not item.equals(pandas.RangeIndex(len(item)))]
+        labelled = [
+            item
+            for item in indexes
+            if item.name is not None or not item.equals(pandas.RangeIndex(len(item)))
+        ]
         # A default index is only a position, unless another index is a permutation of it.
         if (
             labelled

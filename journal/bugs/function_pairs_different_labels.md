@@ -1,0 +1,9 @@
+# Series with the labels `[0, 1]` and `[0, 2]` were paired by position
+
+- **Found by:** a model-run test of the limits of a policy.
+- **Symptom:** A function's result had one group's sum in the row of another.
+- **Cause:** A named index that equals a range counted as a default index.
+- **Fix:** A named index always holds labels.
+- **Cost:** None known.
+- **Test:** `tests/unit/engine/test_return_values.py::test_value_without_an_exact_table_is_refused`
+- **Failed attempts:** None.

@@ -1,0 +1,62 @@
+"""A cell that a window call copies to other rows has the size of the rows that supply it."""
+
+import pytest
+
+from tests.unit.planner.test_group_guards import banks, list_rows, run_query
+
+__all__ = ["banks"]
+
+FRAME = "OVER (ORDER BY id ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING)"
+
+
+@pytest.mark.parametrize("subject", ["id", None])
+@pytest.mark.parametrize("outputs", ["cell, count(*)", "avg(cell)"])
+@pytest.mark.parametrize(
+    "call",
+    [
+        f"nth_value(balance, 7) {FRAME}",
+        f"last(balance) {FRAME}",
+        f"first_value(bonus IGNORE NULLS) {FRAME}",
+        "lag(balance, id - 7, 0) OVER (ORDER BY id)",
+    ],
+)
+def test_copies_of_one_cell_are_a_small_group(banks, call, outputs, subject):
+    sql = f"SELECT {outputs} FROM (SELECT {call} AS cell FROM bank_02.accounts) GROUP BY ALL"
+    assert run_query(banks, sql, is_strict=False, subject=subject) == "small"
+
+
+@pytest.mark.parametrize("table", ["bank_02.accounts", "alliance.accounts"])
+@pytest.mark.parametrize("subject", ["id", None])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT sum(gap) FROM (SELECT balance - lag(balance) OVER (ORDER BY id) AS gap FROM {})",
+        "SELECT sum(cell) FROM (SELECT lead(balance, 2, 0) OVER (ORDER BY id) AS cell FROM {})",
+        "SELECT cell, count(*) FROM (SELECT first_value(id % 2) OVER (PARTITION BY id) AS cell "
+        "FROM {}) GROUP BY 1",
+        "SELECT count(*) FROM (FROM {} QUALIFY balance > first_value(balance) OVER (ORDER BY id))",
+        "SELECT lag(sum(balance)) OVER (ORDER BY id % 2) FROM {} GROUP BY id % 2",
+    ],
+)
+def test_cells_of_many_rows_are_a_large_group(banks, sql, subject, table):
+    sql = sql.format(table)
+    assert run_query(banks, sql, is_strict=False, subject=subject) == list_rows(banks.pooled, sql)
+
+
+@pytest.mark.parametrize("subject", ["id", "name", None])
+@pytest.mark.parametrize(
+    "call",
+    [
+        "nth_value(balance, 1) OVER (PARTITION BY id)",
+        "last(region) OVER (PARTITION BY id)",
+        "first_value(balance IGNORE NULLS) OVER (PARTITION BY id)",
+        "first_value(balance ORDER BY fee) OVER (PARTITION BY id)",
+        "first_value(balance) OVER (ORDER BY id RANGE 3 PRECEDING)",
+        "lag(region IGNORE NULLS) OVER (ORDER BY id)",
+        "lag(balance, 2, balance) OVER (ORDER BY id)",
+        " + ".join(f"lag(balance, {offset}) OVER (ORDER BY id)" for offset in range(12)),
+    ],
+)
+def test_each_form_of_a_positional_call_can_be_measured(banks, call, subject):
+    sql = f"SELECT max(cell) FROM (SELECT {call} AS cell FROM alliance.accounts)"
+    assert run_query(banks, sql, is_strict=False, subject=subject) == list_rows(banks.pooled, sql)
