@@ -385,3 +385,11 @@ def test_concatenated_files_lose_their_byte_order_marks(monkeypatch, encoding, c
     content = b"".join(text.encode(encoding) for text in files)
     actual = convert(content, column_names=["id", "n"], encoding=encoding)
     assert actual["id"][1] == ["A1", "B,2", "C\n\ufeff3", "D\ufeff4"] * 40
+
+
+def test_total_row_below_the_header_is_refused_unless_it_is_kept():
+    content = b"name,amount\nTotal,11\nA,5\nB,6\n"
+    with pytest.raises(InvalidRequestError, match=r"line 2 .*total row.*keep_subtotals"):
+        convert(content)
+    assert len(convert(content, keep_subtotals=True)["name"][1]) == 3
+    assert len(convert(content + b"C,1\n")["name"][1]) == 4

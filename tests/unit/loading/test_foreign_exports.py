@@ -54,6 +54,7 @@ def test_arrow_schema_overrides_outdated_pandas_metadata(tmp_path):
         f"['{2**128 - 1}'::UHUGEINT]",
         f"'{10**38}'::HUGEINT",
         "'10:00:00+02'::TIMETZ",
+        "42::VARIANT",
         "{'a': '101'::BIT}",
     ],
 )

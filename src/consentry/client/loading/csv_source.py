@@ -20,6 +20,7 @@ from consentry.client.loading.csv_records import (
     parse_records,
 )
 from consentry.client.loading.csv_totals import (
+    check_leading_total_row,
     check_subtotal_rows,
     check_total_blocks,
     check_total_row,
@@ -161,6 +162,7 @@ class _RowFile:
                 has_empty_first_cell=0 < counts[0] < max(counts),
             )
         if not options.keep_subtotals:
+            check_leading_total_row(connection, self.describe_position)
             check_subtotal_rows(
                 connection,
                 counts,

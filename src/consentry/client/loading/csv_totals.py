@@ -43,18 +43,24 @@ def check_total_row(
     has_gap = gaps and row_count >= (3 if gaps[0] == 0 else 4)
     if not has_gap and not any(map(_TOTAL_WORD_PATTERN.search, cells)):
         return
-    tests = [
-        f"sum({_parse_number(f'trim(c{index})', separator)}) = "
-        f"2 * nullif({_parse_number(repr(cell), separator)}, 0) AND count(c{index}) > 2"
-        for index, cell in enumerate(cells)
-        if NUMBER_PATTERN.fullmatch(cell) and cell.isascii()
-        for separator in ".,"
-    ]
-    if tests and any(connection.sql(f"SELECT {', '.join(tests)} FROM {SOURCE_VIEW}").fetchall()[0]):
+    if _has_column_sum(connection, cells):
         raise InvalidRequestError(
             f"{describe_row(row_count - 1)} looks like a total row: it has the sum of a column. "
             f"{FOOTER_HINT}"
         )
+
+
+def check_leading_total_row(
+    connection: DuckDBPyConnection, describe_row: Callable[[int], str]
+) -> None:
+    """Refuse a first row that has a word for a total, and a column's sum."""
+    for row in connection.sql(f"FROM {SOURCE_VIEW} LIMIT 1").fetchall():
+        cells = [(cell or "").strip() for cell in row]
+        if any(map(_TOTAL_WORD_PATTERN.search, cells)) and _has_column_sum(connection, cells):
+            raise InvalidRequestError(
+                f"{describe_row(0)} looks like a total row: it has the sum of the rows below it. "
+                "Export the file without it, or set keep_subtotals if it is data"
+            )
 
 
 def check_subtotal_rows(
@@ -108,6 +114,20 @@ def check_total_blocks(
             )
         if not options.keep_subtotals:
             raise InvalidRequestError(f"{describe_row(first_index)} {_SUBTOTAL_PROBLEM}")
+
+
+def _has_column_sum(connection: DuckDBPyConnection, cells: Sequence[str]) -> bool:
+    """Return whether one of a row's `cells` is the sum of that column in the other rows."""
+    tests = [
+        f"sum({_parse_number(f'trim(c{index})', separator)}) = "
+        f"2 * nullif({_parse_number(repr(cell), separator)}, 0) AND count(c{index}) > 2"
+        for index, cell in enumerate(cells)
+        if NUMBER_PATTERN.fullmatch(cell) and cell.isascii()
+        for separator in ".,"
+    ]
+    return bool(tests) and any(
+        connection.sql(f"SELECT {', '.join(tests)} FROM {SOURCE_VIEW}").fetchall()[0]
+    )
 
 
 def _list_blocks(connection: DuckDBPyConnection, condition: str) -> list[tuple[int, int, bool]]:

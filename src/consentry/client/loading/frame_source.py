@@ -61,7 +61,7 @@ def _find_relation_problems(
         # A 128-bit integer is exported as DECIMAL(38,0), with the same bits.
         pattern = r"\d{39}|\B-\d" if "uhugeint" in type_ids else r"\d{39}"
         sql = f"SELECT 1 FROM {source.view} WHERE regexp_matches(c{index}::VARCHAR, '{pattern}')"
-        if type_ids & {"time with time zone", "bit"} or (
+        if type_ids & {"time with time zone", "bit", "variant"} or (
             type_ids & {"hugeint", "uhugeint"}
             and workspace.connection.sql(f"{sql} LIMIT 1").fetchall()
         ):
