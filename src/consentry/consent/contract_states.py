@@ -70,6 +70,11 @@ class ContractStates:
                 revocation := await self._resources.find_record(item.revocation_key)
             ):
                 return _add_revocation(ContractStatus("pending"), revocation)
+        hold = self._resources.hold
+        if hold.has_voided(entry.contract):
+            await hold.refresh()  # The contract may name a hold that the local replica lacks.
+            if hold.has_voided(entry.contract):
+                return ContractStatus("revoked", "a restore voided each earlier contract")
         prefix = get_review_prefix(entry.contract_id)
         if review is None:
             closures = await ledger.read_last(

@@ -8,6 +8,7 @@ from tests.simulation.alliance.clients import call_any_node
 from tests.simulation.alliance.restores import end_hold, roll_back, take_snapshot
 from tests.simulation.alliance.scenarios import start_workload
 from tests.simulation.alliance.test_escrow_work import slow_computations
+from tests.simulation.alliance.test_late_requests import STRICT_POLICY
 from tests.simulation.alliance.users import ANALYST, OFFICER, Analyst
 from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
 from tests.simulation.mutation import Edit, apply_mutation
@@ -127,3 +128,21 @@ def test_restored_requester_names_the_hold_of_an_owner_that_is_down(is_witnessed
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the owner reports its hold")
 def test_restored_requester_names_the_hold_of_an_owner_that_is_down_since_the_restore():
     run_simulation(submit_after_losing_hold_of_owner(is_witnessed=True, is_owner_reachable=False))
+
+
+def test_pending_contract_from_before_a_rollback_is_not_listed_for_review():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            world, owner = workload.world, OWNERS[0]
+            old, new = Analyst(world, REQUESTER), Analyst(world, REQUESTER)
+            await workload.officers[owner].apply_policy(STRICT_POLICY)
+            await old.submit(workload.create_draft())
+            await roll_back_and_end_hold(world, owner, await take_settled_snapshot(world, owner))
+            await new.submit(workload.create_draft())
+            await asyncio.sleep(3)
+            listed = await call_any_node(
+                world, owner, lambda machine: machine.services.reviews.list_contracts(OFFICER)
+            )
+            assert [item.state for item in listed] == ["pending", "revoked"]
+
+    run_simulation(run_scenario())
