@@ -2,7 +2,10 @@
 
 import pytest
 
-from tests.unit.planner.test_group_guards import banks, list_rows, run_query
+from consentry.model.plan import MIN_GROUP_SIZE_PARAMETER
+from consentry.planner.api import create_plan
+from tests.unit.planner.test_group_guards import banks, create_request, list_rows, run_query
+from tests.unit.planner.test_stages import run_stages
 
 __all__ = ["banks"]
 
@@ -60,3 +63,27 @@ def test_cells_of_many_rows_are_a_large_group(banks, sql, subject, table):
 def test_each_form_of_a_positional_call_can_be_measured(banks, call, subject):
     sql = f"SELECT max(cell) FROM (SELECT {call} AS cell FROM alliance.accounts)"
     assert run_query(banks, sql, is_strict=False, subject=subject) == list_rows(banks.pooled, sql)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT avg(cell) FROM "
+        "(SELECT nth_value(balance, 7) OVER (PARTITION BY region ORDER BY id) AS cell FROM {})",
+        "SELECT sum(cell) FROM "
+        "(SELECT lag(balance) OVER (PARTITION BY region ORDER BY id) AS cell FROM {})",
+        "SELECT count(*) FROM alliance.payments SEMI JOIN {} ON fee = amount % 2 AND id > amount",
+        "SELECT max(amount) FROM alliance.payments WHERE amount < "
+        "(SELECT sum(balance) FILTER (id = 7) FROM {} WHERE id % 2 = account % 2)",
+    ],
+)
+def test_stages_compute_the_checks_of_one_job(banks, sql):
+    def run_checks(plan):
+        checks = plan.queries[0].group_checks
+        return [list_rows(banks.escrow, check, {MIN_GROUP_SIZE_PARAMETER: 2}) for check in checks]
+
+    request = create_request(banks, sql.format("alliance.accounts"))
+    banks.stage(plan := create_plan(request))
+    expected_rows = run_checks(plan)
+    assert expected_rows[0][0][0] > 0
+    assert run_checks(run_stages(banks, request, measures_groups=True).final) == expected_rows
