@@ -263,14 +263,14 @@ class Checker:
                 return []
             if "no exact form" in str(error):
                 raise _VerdictError("refused", str(error)) from None
-            statements = [statement, arguments[0]] if mode == "reuse" else [statement]
-            if mode == "reuse":  # A saved step is computed in full, even if the query needs less
-                statements.append(_select_step(*arguments[:2]))
-                if self.reference.has_data_error(statements[-1]):
-                    return []
             cause = error
             while isinstance(cause, RefusedError) and cause.__context__ is not None:
                 cause = cause.__context__
+            statements = [statement, arguments[0]] if mode == "reuse" else [statement]
+            if mode == "reuse":  # A saved step is computed in full, even if the query needs less
+                statements.append(_select_step(*arguments[:2]))
+                if self.reference.has_data_error(statements[-1], cause):
+                    return []
             if any(self.reference.can_fail(item, cause) for item in statements):
                 raise _VerdictError(
                     "undefined", "a failure depends on the evaluation order"

@@ -150,7 +150,12 @@ class AllianceTarget:
 
     def run_with_reuse(self, origin, label, statement, **fields):
         fields["purpose"] = f"case_{uuid.uuid4().hex}"  # No other case reuses this one's step
-        _, origin_table = self._run_contract(origin, reuse={"save": [label]}, **fields)
+        try:
+            _, origin_table = self._run_contract(origin, reuse={"save": [label]}, **fields)
+        except RefusedError as error:
+            if error.reason == "execution_failed":  # The in-process error has the engine's message
+                self._in_process.run_with_reuse(origin, label, origin)
+            raise
         run, table = self._run_contract(statement, owners=OWNERS[::-1], **fields)
         return [
             Run(origin_table),

@@ -99,6 +99,31 @@ def test_failure_is_accepted_only_if_a_plan_has_its_kind(tmp_path, message, expe
         assert checker.check_case(Case(0, Statement(sql, sql, {}))).verdict == expected_verdict
 
 
+class ReuseRefusingTarget(StubTarget):
+    def run_with_reuse(self, origin, label, statement):
+        raise RefusedError(RefusalReason.EXECUTION_FAILED, None, self._message)
+
+
+@pytest.mark.parametrize(
+    ("column_sql", "message", "expected_verdict"),
+    [
+        ("name::INTEGER", "Conversion Error", "compared"),
+        ("name::INTEGER", "Out of Range Error", "differing"),
+        ("name::INTEGER", "Binder Error", "differing"),
+        ("name::INTEGER", "the worker ended abnormally", "differing"),
+        ("name", "Conversion Error", "differing"),
+    ],
+)
+def test_reuse_refusal_is_accepted_only_if_the_step_has_its_kind(
+    tmp_path, column_sql, message, expected_verdict
+):
+    sql = f"WITH step AS (SELECT id, {column_sql} FROM alliance.facts_0) SELECT id FROM step"
+    statement = Statement(sql, sql, {})
+    with closing(Checker(ReuseRefusingTarget(sql, message), {}, tmp_path)) as checker:
+        outcome = checker.check_case(Case(3, statement, label="step", later=statement))
+    assert outcome.verdict == expected_verdict
+
+
 @pytest.mark.parametrize(
     ("bin_sql", "expected_verdict"), [("nullif(id, id)", "undefined"), ("id", "differing")]
 )

@@ -6,7 +6,7 @@ from contextlib import closing
 import pyarrow
 import pytest
 
-from tests.differential.checker import SEEDS_PER_DATASET, Checker
+from tests.differential.checker import SEEDS_PER_DATASET, Case, Checker
 from tests.differential.datasets import (
     FIRST_ADDED_COLUMN_DATASET,
     INITIAL_COLUMN_NAMES,
@@ -64,6 +64,15 @@ def test_running_alliance_matches_the_pooled_database(alliance, tmp_path):
     with closing(Checker(target, list_calls(), tmp_path)) as checker:
         seeds = range(SEEDS_PER_DATASET, 3 * SEEDS_PER_DATASET)
         assert_no_difference(lambda seed: checker.check_case(checker.create_case(seed)), seeds, 25)
+
+
+def test_failure_of_a_saved_step_has_the_kind_of_the_pooled_database(alliance, tmp_path):
+    sql = "WITH step AS (SELECT id, name::INTEGER FROM alliance.facts_0) SELECT id FROM step"
+    statement = Statement(sql, sql, {})
+    with closing(Checker(AllianceTarget(alliance, tmp_path), {}, tmp_path)) as checker:
+        outcome = checker.check_case(Case(3, statement, label="step", later=statement))
+    assert outcome.verdict == "compared", outcome
+    assert not {"saving", "invalid with reuse"} & set(outcome.modes)
 
 
 def test_tables_with_added_columns_match_the_pooled_database(alliance, tmp_path):
