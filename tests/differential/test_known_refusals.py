@@ -1,4 +1,4 @@
-"""Valid queries that one DuckDB database answers, and that a run still refuses."""
+"""Queries that one DuckDB database answers, and that a run refuses, except `ANSWERED_NAMES`."""
 
 import duckdb
 import pytest
@@ -33,13 +33,20 @@ QUERIES = {
     "count_of_the_nullable_table": f"""
         SELECT count(a.*), {LAMBDA} FROM bank_01.payments
         LEFT JOIN bank_01.accounts a USING (id)""",
+    "count_of_a_table_whose_null_rows_can_match": f"""
+        SELECT count(a.*), {LAMBDA} FROM bank_01.payments p
+        LEFT JOIN bank_01.accounts a ON p.id < 2""",
     "ordered_lag_that_ignores_nulls": """
         SELECT lag(id ORDER BY id IGNORE NULLS) OVER (ORDER BY id) FROM bank_01.accounts""",
 }
+ANSWERED_NAMES = {"count_of_the_nullable_table"}
+REFUSAL_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the run is refused")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the run is refused")
-@pytest.mark.parametrize("name", QUERIES)
+@pytest.mark.parametrize(
+    "name",
+    [pytest.param(name, marks=() if name in ANSWERED_NAMES else REFUSAL_MARK) for name in QUERIES],
+)
 def test_query_is_answered(tmp_path, monkeypatch, name):
     monkeypatch.setattr(compute, "_SINGLE_THREAD_ROW_COUNT_MAX", 0)  # The target sets it again
     target, sql = InProcessTarget(tmp_path), QUERIES[name]

@@ -66,7 +66,11 @@ from consentry.planner.relations import (
     rewrite_relations,
 )
 from consentry.planner.reuse import StepMatcher
-from consentry.planner.rewrite_causes import find_rewrite_cause, has_failing_unused_column
+from consentry.planner.rewrite_causes import (
+    find_rewrite_cause,
+    has_failing_unused_column,
+    has_owner_row_count,
+)
 from consentry.planner.rewrites import simplify_row_counts, unshare_scans
 
 
@@ -323,6 +327,7 @@ def _create_draft(
         or bool(checks)  # They are generated, and must describe what runs
         or has_many_cross_products(root)
         or has_failing_unused_column(query.bound.root)
+        or has_owner_row_count(query.statement.root, query.bound.root)
     )
     return replace(draft, is_generated=is_rewritten and draft.can_be_generated)
 

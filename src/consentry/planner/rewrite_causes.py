@@ -7,8 +7,16 @@ from consentry.planner.database import Json, SqlError
 from consentry.planner.decomposition import is_distinct_call
 from consentry.planner.expressions import Expression
 from consentry.planner.lineage import demand_columns, trace_columns
-from consentry.planner.predicates import can_fail
-from consentry.planner.relations import Aggregate, Project, Relation, list_relations, list_scans
+from consentry.planner.predicates import can_fail, is_within, rejects_nulls
+from consentry.planner.relations import (
+    Aggregate,
+    Filter,
+    Join,
+    Project,
+    Relation,
+    list_relations,
+    list_scans,
+)
 from consentry.planner.syntax import iter_nodes
 from consentry.planner.validation import get_position
 
@@ -26,7 +34,9 @@ def find_rewrite_cause(statement: Json, root: Relation) -> SqlError | None:
             "right rows with UNION ALL",
             get_position(join),
         )
-    if (call := _find_qualified_count(statement)) and _reads_owner_row_id(root):
+    if (call := _find_qualified_count(statement)) and (
+        _find_counted_scans(root) - _find_null_rejected_inputs(root)
+    ):
         return SqlError(
             f"count(<table>.*) over an outer join {_CONTEXT}; count a join key of that table",
             get_position(call),
@@ -45,6 +55,11 @@ def find_right_asof_join(statement: Json) -> Json | None:
         if node.get("ref_type") == "ASOF" and node["join_type"] in ("RIGHT", "FULL"):
             return node
     return None
+
+
+def has_owner_row_count(statement: Json, root: Relation) -> bool:
+    """Return whether `count(t.*)` reads one owner's table on the nullable side of a join."""
+    return bool(_find_qualified_count(statement) and _find_counted_scans(root))
 
 
 def has_failing_unused_column(root: Relation) -> bool:
@@ -106,11 +121,32 @@ def _find_qualified_count(statement: Json) -> Json | None:
     return None
 
 
-def _reads_owner_row_id(root: Relation) -> bool:
+def _find_counted_scans(root: Relation) -> set[Relation]:
     """`count(t.*)` counts the row ids of a table, but the rows of a subquery that are not all NULL.
 
     A fragment is read through a subquery, in which only `alliance.<table>` has a column that is
     never NULL.
     """
     demands = trace_columns({root: demand_columns(range(len(root.types)))})
-    return any(scan.table.owner and scan.row_id_index in demands[scan] for scan in list_scans(root))
+    scans = list_scans(root)
+    return {scan for scan in scans if scan.table.owner and scan.row_id_index in demands[scan]}
+
+
+def _find_null_rejected_inputs(root: Relation) -> set[Relation]:
+    """Return the right input of each left join that matches no right row of only NULLs.
+
+    A condition on that input alone does not count: its owner may withhold the tested column.
+    """
+    inputs = set()
+    for join in list_relations([root]):
+        if isinstance(join, Join) and join.kind == "LEFT":
+            left, right = join.inputs
+            columns = range(len(left.types), len(join.types))
+            while isinstance(right, Filter) or (
+                isinstance(right, Project) and all(e.kind == "column" for e in right.expressions)
+            ):
+                (right,) = right.inputs
+            conditions = (item for item in join.conditions if not is_within(item, columns))
+            if any(rejects_nulls(item, columns) for item in conditions):
+                inputs.add(right)
+    return inputs

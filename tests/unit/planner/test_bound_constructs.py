@@ -69,6 +69,51 @@ def test_qualified_count_includes_rows_of_only_nulls():
     alliance.assert_matches_pooled(alliance.plan(sql), sql)
 
 
+NULLABLE_ROWS = """CREATE TABLE bank_01.t AS FROM (VALUES
+    (1, NULL, {'x': NULL::INT}, [NULL::INT]), (2, 5, {'x': 1}, [1]), (NULL, 5, NULL, NULL),
+    (NULL, NULL, NULL, NULL)) v(a, b, s, items)"""
+LAMBDA_COUNT = "SELECT count(r.*), list_apply([count(*)], lambda x: x) FROM bank_01.t l"
+
+
+@pytest.mark.parametrize(
+    "join_sql",
+    [
+        "LEFT JOIN bank_01.t r USING (a)",
+        "LEFT JOIN bank_01.t r USING (s)",
+        "LEFT JOIN bank_01.t r USING (items)",
+        "NATURAL LEFT JOIN bank_01.t r",
+        "LEFT JOIN bank_01.t r ON l.a < r.b",
+        "CROSS JOIN (SELECT 5 AS c) LEFT JOIN bank_01.t r ON c = r.b",
+        "LEFT JOIN bank_01.t r ON l.a = r.a WHERE l.a = 1",
+        "LEFT JOIN bank_01.t r ON l.a = r.a WHERE r.a = 1",
+        "LEFT JOIN bank_01.t r ON l.a = r.a AND r.b IS NULL",
+        "LEFT JOIN bank_01.t r ON l.a = r.a AND r.a = 1",
+        "ASOF LEFT JOIN bank_01.t r ON l.a > r.a",
+        "LEFT JOIN bank_01.t r USING (a) FULL JOIN range(4) n(a) USING (a)",
+    ],
+)
+def test_qualified_count_runs_as_written_if_its_join_rejects_nulls(join_sql):
+    alliance, sql = Alliance(("bank_01",), NULLABLE_ROWS), f"{LAMBDA_COUNT} {join_sql}"
+    alliance.assert_matches_pooled(alliance.plan(sql), sql)
+
+
+@pytest.mark.parametrize(
+    "join_sql",
+    [
+        "FULL JOIN bank_01.t r USING (a)",
+        "LEFT JOIN bank_01.t r ON r.b = 5",
+        "LEFT JOIN bank_01.t r ON r.b = 5 AND l.a IS NOT DISTINCT FROM r.a",
+        "LEFT JOIN bank_01.t r ON l.a IS NOT DISTINCT FROM r.a",
+        "LEFT JOIN bank_01.t r ON l.a = coalesce(r.a, 1)",
+        "LEFT JOIN bank_01.t r ON l.a = r.a OR l.a = 1",
+        "LEFT JOIN bank_01.t other USING (a) LEFT JOIN bank_01.t r ON l.a = 1",
+    ],
+)
+def test_qualified_count_is_refused_if_its_join_keeps_a_row_of_nulls(join_sql):
+    with pytest.raises(InvalidContractError, match="over an outer join"):
+        Alliance(("bank_01",), NULLABLE_ROWS).plan(f"{LAMBDA_COUNT} {join_sql}")
+
+
 def test_qualified_count_without_generated_sql_is_refused(alliance):
     sql = f"{COUNT_QUERIES[0]} WHERE list_apply(tags, lambda x: x + 1) != []"
     with pytest.raises(InvalidContractError, match=r"column 8: count\(<table>.\*\) over an outer"):
