@@ -27,7 +27,10 @@ def check_times(values: Iterable[Any], array: pyarrow.Array) -> None:
         for field, child in zip(array_type, array.flatten(), strict=True):
             check_times((row.get(field.name) for row in rows), child)
     elif types.is_list(array_type):
-        check_times(chain.from_iterable(values), array.flatten())
+        lists = list(values)
+        if any(isinstance(item, numpy.ma.MaskedArray) and item.mask.any() for item in lists):
+            raise ValueError("a nested NumPy array has masked values, which Arrow would unmask")
+        check_times(chain.from_iterable(lists), array.flatten())
     elif types.is_integer(array_type):
         if numpy.float16 in map(type, values):
             raise ValueError(f"a float16 value is not of the inferred type {array_type}")
@@ -36,9 +39,9 @@ def check_times(values: Iterable[Any], array: pyarrow.Array) -> None:
 
 
 def may_be_inexact(array_type: pyarrow.DataType) -> bool:
-    if types.is_struct(array_type) or types.is_list(array_type):
+    if types.is_struct(array_type):
         return any(may_be_inexact(array_type.field(i).type) for i in range(array_type.num_fields))
-    if types.is_integer(array_type):
+    if types.is_integer(array_type) or types.is_list(array_type):
         return True
     return bool(types.is_temporal(array_type)) and not types.is_interval(array_type)
 

@@ -2,6 +2,7 @@
 
 import json
 
+import duckdb
 import numpy as np
 import pandas as pd
 import polars as pl
@@ -91,13 +92,41 @@ def test_categorical_durations_in_parquet_keep_their_unit(tmp_path):
         pd.DataFrame({"v": [[np.float16(1.5), 3]], "n": 1}),
         pd.DataFrame({"v": pd.cut([1, 5], [0, 2, 6]), "n": 1}),
         pa.table({"v": [[pa.MonthDayNano((0, 0, 10**9 + 999))]], "n": [1]}),
+        pd.DataFrame({"v": [np.ma.array([0.5, 1.5], mask=[False, True])], "n": 1}),
     ],
-    ids=["float16", "nested_float16", "interval_categories", "nested_nanoseconds"],
+    ids=["float16", "nested_float16", "interval_categories", "nested_nanoseconds", "nested_mask"],
 )
 def test_column_that_arrow_would_change_is_refused(data):
     with pytest.raises(InvalidRequestError, match="column 'v'"):
         convert(data)
     assert list(convert(data, columns=["n"])) == ["n"]
+
+
+def test_fixed_width_bytes_are_not_truncated_at_nul():
+    columns = {"v": [b"a\0b", b"\0c", b""]}
+    frame = pd.DataFrame(columns).astype("S3")
+    assert convert(frame) == convert(pa.table(columns))
+    assert frame.v.dtype == "S3"
+
+
+@pytest.mark.parametrize(
+    "value_sql",
+    [
+        f"'{-(2**127)}'::HUGEINT",
+        f"union_value(a := '{2**128 - 1}'::UHUGEINT)",
+        f"MAP {{1: '{10**38}'::HUGEINT}}",
+    ],
+)
+def test_refusal_of_a_wide_integer_names_its_column(value_sql):
+    with duckdb.connect() as connection, pytest.raises(InvalidRequestError, match="'v': DuckDB"):
+        convert(connection.sql(f"SELECT {value_sql} AS v"))
+
+
+def test_lossless_export_of_a_relation_is_loaded():
+    with duckdb.connect(config={"arrow_lossless_conversion": True}) as connection:
+        relation = connection.sql(f"SELECT {10**38} AS a, '101'::BIT AS b, '10:00:00+02'::TIMETZ c")
+        actual = convert(relation, schema=dict.fromkeys("abc", "VARCHAR"))
+    assert [values for _, values in actual.values()] == [[str(10**38)], ["101"], ["10:00:00+02"]]
 
 
 def test_repeated_result_names_get_a_suffix_in_polars():

@@ -51,7 +51,7 @@ def open_parquet(workspace: Workspace, path: Path) -> Source:
         with pyarrow.parquet.ParquetFile(path, coerce_int96_timestamp_unit=unit) as file:
             batches = file.iter_batches()
             reader = pyarrow.RecordBatchReader.from_batches(file.schema_arrow, batches)
-            table = _spool_stream(workspace, reader)
+            table = spool_stream(workspace, reader)
             for name, data_type in find_pandas_time_types(file).items():
                 index = table.column_names.index(name)
                 table = table.set_column(index, name, restore_pandas_times(table[index], data_type))
@@ -85,10 +85,10 @@ def open_parquet(workspace: Workspace, path: Path) -> Source:
 
 
 def open_stream(workspace: Workspace, reader: pyarrow.RecordBatchReader) -> Source:
-    return open_table(workspace, _spool_stream(workspace, reader))
+    return open_table(workspace, spool_stream(workspace, reader))
 
 
-def _spool_stream(workspace: Workspace, reader: pyarrow.RecordBatchReader) -> pyarrow.Table:
+def spool_stream(workspace: Workspace, reader: pyarrow.RecordBatchReader) -> pyarrow.Table:
     """Spool `reader`, which can be read only once, to a temporary Arrow file."""
     row_count = 0
     # Unlike the file format, the stream format lets each batch have its own dictionary.

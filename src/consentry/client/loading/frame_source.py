@@ -6,12 +6,16 @@ from typing import Any
 
 import duckdb
 import pyarrow
-from duckdb.sqltypes import DuckDBPyType
 
-from consentry.client.loading.arrow_source import open_stream
+from consentry.client.loading.arrow_source import open_table, spool_stream
 from consentry.client.loading.source import Source, Workspace
+from consentry.model.arrow_exports import (
+    check_inferred_column,
+    find_polars_problems,
+    find_relation_problems,
+    normalize_frame,
+)
 from consentry.model.errors import InvalidRequestError
-from consentry.model.inferred_times import check_times, may_be_inexact
 
 
 def open_frame(workspace: Workspace, data: Any) -> Source:
@@ -32,48 +36,21 @@ def open_frame(workspace: Workspace, data: Any) -> Source:
             named_level_indexes = frozenset(index for index, name in levels if name is not None)
             data, problems = _export_pandas_frame(data)
         elif polars and isinstance(data, polars.DataFrame):
-            indexes = [index for index, dtype in enumerate(data.dtypes) if dtype == polars.Object]
-            problems = dict.fromkeys(indexes, "Polars exports only the addresses of Python objects")
+            problems = find_polars_problems(data)
         reader = pyarrow.RecordBatchReader.from_stream(data)
     except (TypeError, ValueError, OverflowError) as error:
         cause = "; ".join(map(str, error.args))
         raise InvalidRequestError(f"cannot read the data: {cause}") from error
-    source = open_stream(workspace, reader)
+    table = spool_stream(workspace, reader)
+    source = open_table(workspace, table)
     if isinstance(data, duckdb.DuckDBPyRelation):
-        problems = _find_relation_problems(workspace, source, data.types)
+        problems = find_relation_problems(table, data.types)
     return replace(
         source,
         problems={**source.problems, **problems},
         valueless_indexes=valueless_indexes,
         is_stream=True,
         named_level_indexes=named_level_indexes,
-    )
-
-
-def _find_relation_problems(
-    workspace: Workspace, source: Source, sql_types: list[DuckDBPyType]
-) -> dict[int, str]:
-    """`source` is the export of a DuckDB relation, whose columns had `sql_types`."""
-    problems = {}
-    exported_types = workspace.connection.sql(f"FROM {source.view}").types
-    for index, (sql_type, exported_type) in enumerate(zip(sql_types, exported_types, strict=True)):
-        type_ids = _list_type_ids(sql_type) - _list_type_ids(exported_type)
-        # A 128-bit integer is exported as DECIMAL(38,0), with the same bits.
-        pattern = r"\d{39}|\B-\d" if "uhugeint" in type_ids else r"\d{39}"
-        sql = f"SELECT 1 FROM {source.view} WHERE regexp_matches(c{index}::VARCHAR, '{pattern}')"
-        if type_ids & {"time with time zone", "bit", "variant"} or (
-            type_ids & {"hugeint", "uhugeint"}
-            and workspace.connection.sql(f"{sql} LIMIT 1").fetchall()
-        ):
-            problems[index] = f"DuckDB's export of {sql_type} to Arrow changes its values"
-    return problems
-
-
-def _list_type_ids(sql_type: DuckDBPyType) -> set[str]:
-    is_nested = sql_type.id in ("list", "array", "map", "struct", "union")
-    children = [child for _, child in sql_type.children] if is_nested else []
-    return {sql_type.id}.union(
-        *(_list_type_ids(c) for c in children if isinstance(c, DuckDBPyType))
     )
 
 
@@ -90,6 +67,7 @@ def _remove_copied_levels(frame: Any) -> Any:
 
 
 def _export_pandas_frame(frame: Any) -> tuple[pyarrow.Table, dict[int, str]]:
+    frame = normalize_frame(frame)
     # By default, an evenly spaced index is exported only as metadata.
     has_named_index = any(name is not None for name in frame.index.names)
     table = pyarrow.Table.from_pandas(frame, preserve_index=has_named_index or None)
@@ -98,11 +76,8 @@ def _export_pandas_frame(frame: Any) -> tuple[pyarrow.Table, dict[int, str]]:
     problems = {}
     for index, (column, values) in enumerate(zip(table.columns, columns, strict=False)):
         try:
-            if values.dtype == object and may_be_inexact(column.type):
-                check_times(values, column.combine_chunks())
-            elif values.dtype == "category" and values.dtype.categories.dtype == object:
-                check_times(values.dtype.categories, column.combine_chunks().dictionary)
-            elif values.dtype == "category" and values.dtype.categories.dtype == "interval":
+            check_inferred_column(values, column)
+            if values.dtype == "category" and values.dtype.categories.dtype == "interval":
                 # Arrow cannot read this type back from the temporary copy.
                 table = table.set_column(index, table.field(index).name, pyarrow.nulls(len(table)))
                 problems[index] = "its categories are pandas intervals"

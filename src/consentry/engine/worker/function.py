@@ -7,6 +7,7 @@ import sys
 import threading
 import types
 from collections.abc import Callable, Mapping, Sized
+from numbers import Number
 from queue import SimpleQueue
 from typing import Any
 
@@ -15,10 +16,16 @@ import pyarrow
 from consentry.engine.messages import FunctionOutcome
 from consentry.engine.worker import sandbox
 from consentry.engine.worker.compaction import compact_batch
+from consentry.model.arrow_exports import (
+    check_inferred_column,
+    find_polars_problems,
+    find_relation_problems,
+    normalize_array,
+    normalize_frame,
+)
 from consentry.model.arrow_trees import has_period_type
 from consentry.model.contract import Function
 from consentry.model.functions import is_contract_function
-from consentry.model.inferred_times import check_times, may_be_inexact
 from consentry.model.parameters import get_python_value
 from consentry.model.plan import RESULT_QUERY, Parameter
 
@@ -116,15 +123,18 @@ def _check_columns(columns: dict[Any, Any]) -> None:
             for item in indexes
             if item.name is not None or not item.equals(pandas.RangeIndex(len(item)))
         ]
-        # A default index is only a position, unless another index is a permutation of it.
-        if (
-            labelled
-            and labelled[0].nlevels == 1
-            and labelled[0].isin(range(len(labelled[0]))).all()
-        ):
+        if labelled and _is_comparable_to_default_index(labelled[0]):
             labelled = indexes
         if not all(item.equals(labelled[0]) for item in labelled):
             raise ValueError("the columns are pandas Series with different indexes")
+
+
+def _is_comparable_to_default_index(index: Any) -> bool:
+    """Return whether an unnamed index 0, 1, ... beside `index` may hold labels of the same kind."""
+    if index.nlevels > 1:
+        return False
+    has_unnamed_numbers = index.name is None and any(isinstance(label, Number) for label in index)
+    return has_unnamed_numbers or bool(index.isin(range(len(index))).all())
 
 
 def _convert_to_table(value: Any) -> pyarrow.Table:
@@ -144,17 +154,26 @@ def _create_table(value: Any) -> pyarrow.Table:
     if "pandas" in sys.modules and isinstance(value, sys.modules["pandas"].DataFrame):
         # A named index holds data, such as the keys of a `groupby`. An unnamed one does not.
         has_named_index = any(name is not None for name in value.index.names)
-        value = value.reset_index(drop=not has_named_index)
+        value = normalize_frame(value.reset_index(drop=not has_named_index))
         table = pyarrow.Table.from_pandas(value, preserve_index=False)
     elif isinstance(value, dict):
         _check_columns(value)
+        value = {name: normalize_array(values) for name, values in value.items()}
         table = pyarrow.table(value)
     else:
-        return pyarrow.table(value)
+        return _export_frame(value)
     for (_, values), column in zip(value.items(), table.columns, strict=True):
-        is_inferred = (
-            isinstance(values, list | tuple) or str(getattr(values, "dtype", "")) == "object"
-        )
-        if is_inferred and may_be_inexact(column.type):
-            check_times(values, column.combine_chunks())
+        check_inferred_column(values, column)
+    return table
+
+
+def _export_frame(frame: Any) -> pyarrow.Table:
+    table, problems = pyarrow.table(frame), {}
+    polars, duckdb = sys.modules.get("polars"), sys.modules.get("duckdb")
+    if polars and isinstance(frame, polars.DataFrame):
+        problems = find_polars_problems(frame)
+    elif duckdb and isinstance(frame, duckdb.DuckDBPyRelation):
+        problems = find_relation_problems(table, frame.types)
+    for index, problem in problems.items():
+        raise ValueError(f"column {table.column_names[index]!r}: {problem}")
     return table
