@@ -3,6 +3,7 @@
 import pytest
 
 from consentry.devtools.preparation import DEFAULT_POLICY
+from consentry.model.errors import PermissionDeniedError
 
 shows_bug = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -47,3 +48,20 @@ def test_format_parameter_keeps_the_group_size(alliance):
         conditions={"min_group_size": 2},
     )
     assert alliance.connect("bank_01").submit(contract).wait(60).state == "ready"
+
+
+@shows_bug
+def test_recipient_can_rerun_another_members_run(alliance):
+    contract = create_contract(
+        "SELECT count(*) FROM bank_02.accounts",
+        ["bank_02"],
+        escrows=["bank_02"],
+        recipients=["bank_01", "bank_03"],
+    )
+    run = alliance.connect("bank_01").submit(contract)
+    run.fetch_result(60)
+    try:
+        repetition = alliance.connect("bank_03").rerun(run.run_id)
+    except PermissionDeniedError:
+        repetition = None
+    assert repetition is not None

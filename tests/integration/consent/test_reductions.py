@@ -263,3 +263,49 @@ def test_explain_shows_the_most_that_can_leave_and_how_to_release_less(alliance)
     owner_join, shared_keys = explanation.suggestions
     assert "join these tables on _owner" in owner_join
     assert "share_join_keys: [payments_iban.account]" in shared_keys
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each job breaks the ties again")
+def test_trace_from_tied_start_rows_releases_only_reached_rows(alliance):
+    contract = create_trace(3)
+    contract["share_join_keys"].append("accounts_iban.account")
+    start = "(SELECT account AS payee FROM alliance.accounts_iban ORDER BY _owner LIMIT 1)"
+    contract["sql"] = contract["sql"].replace("edges WHERE id = 20", start)
+    _, _, releases = run_contract(alliance, contract)
+    byte_counts = [item.byte_count for item in releases if item.table == "payments_iban"]
+    assert max(byte_counts) < 10 * ROW_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no owner sends the source rows")
+def test_join_whose_source_is_a_saved_step_checks_its_keys(alliance):
+    step = "WITH chosen AS (SELECT id, account FROM alliance.payments_uuid WHERE id IN (1, 2))"
+    fields = {"purpose": "fraud_saved_source", "parameters": {}}
+    saving = create_contract(sql=f"{step} FROM chosen", reuse={"save": ["chosen"]}, **fields)
+    sql = f"{step} SELECT id, name FROM chosen JOIN alliance.accounts_uuid USING (account)"
+    lookup = create_contract(sql=sql, **fields)
+    fresh, _, reusing = (run_contract(alliance, item)[1] for item in (lookup, saving, lookup))
+    if not list_flows(alliance, ESCROW, fresh, "key_check"):
+        pytest.fail("the join has no check even without a saved step")
+    assert list_flows(alliance, ESCROW, reusing, "key_check")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Arrow does not keep the type")
+def test_step_with_a_union_column_is_reused(alliance):
+    sql = """
+        WITH tagged AS (SELECT id, union_value(number := id) AS tag FROM alliance.payments_integer)
+        SELECT count(tag) FROM tagged
+    """
+    contract = create_contract(sql=sql, parameters={}, purpose="fraud_union_step")
+    run_contract(alliance, contract | {"reuse": {"save": ["tagged"]}})
+    assert alliance.connect("bank_01").submit(contract).wait(TIMEOUT_SECONDS).reused_intermediates
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that filter stays in the escrow")
+def test_precondition_counts_only_the_rows_that_pass_a_lambda(alliance):
+    contract = create_contract(
+        sql="FROM alliance.payments_integer WHERE list_filter([id], lambda x: x < 5) != []",
+        parameters={},
+        conditions={"pre": ["input.row_count <= 5"]},
+    )
+    run = alliance.connect("bank_01").submit(contract)
+    assert run.wait(TIMEOUT_SECONDS).state == "ready"

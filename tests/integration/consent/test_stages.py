@@ -6,6 +6,7 @@ import pytest
 
 from tests.integration.consent.helpers import (
     OWNERS,
+    TIMEOUT_SECONDS,
     assert_pooled_result,
     assert_refused,
     create_contract,
@@ -138,6 +139,15 @@ def test_run_whose_stage_fails_on_a_row_is_repeated_as_one_job(alliance, analyst
 
     releases = list_releases(alliance, run)
     assert {"buckets" in item.details for item in releases} == {True, False}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each attempt pulls its own rows")
+def test_rows_of_a_run_that_is_repeated_as_one_job_leave_once(alliance, analyst):
+    aggregate = f"histogram(t.channel ORDER BY t.transaction_id + {2**63 - 1})::VARCHAR"
+    sql = ACCOUNT_JOIN_SQL.replace("avg(t.amount * a.risk_score)", aggregate)
+    run = analyst.submit(create_contract(sql=sql))
+    run.fetch_result(TIMEOUT_SECONDS)
+    assert {"buckets" in item.details for item in list_releases(alliance, run)} != {True, False}
 
 
 def test_buckets_of_a_dead_node_run_elsewhere(alliance, analyst, pooled):

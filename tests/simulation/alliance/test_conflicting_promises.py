@@ -1,0 +1,61 @@
+"""Promises that yield to another one. See journal/limits/conflicting-promises.md."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from consentry.model.contract import ReuseDraft
+from consentry.model.errors import OverloadedError
+from consentry.runs import coordination
+from tests.simulation.alliance import test_witnesses
+from tests.simulation.alliance.engine import FakeWorkspace
+from tests.simulation.alliance.scenarios import start_workload
+from tests.simulation.alliance.test_escrow_limits import list_step_ids
+from tests.simulation.alliance.test_late_requests import get_error
+from tests.simulation.alliance.test_limits import submit_burst
+from tests.simulation.alliance.users import ANALYST
+from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
+from tests.simulation.runner import run_simulation
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rollback could go unnoticed")
+def test_member_serves_itself_after_a_cold_start_while_all_peers_are_silent():
+    silent_members = [REQUESTER, OWNERS[1], ESCROW]
+    test_witnesses.test_cold_start_needs_the_answer_of_some_member(silent_members, is_served=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run waits only 30 s for a step")
+def test_concurrent_long_runs_save_their_step_once(monkeypatch):
+    compute = FakeWorkspace.compute
+
+    async def compute_slowly(*arguments, **options):
+        await asyncio.sleep(45)
+        return await compute(*arguments, **options)
+
+    async def count_steps():
+        async with start_workload(0) as workload:
+            draft = workload.create_draft(reuse=ReuseDraft(("joined",), "1h"))
+            await asyncio.gather(*(workload.run_analysis(draft, fetch_count=0) for _ in range(2)))
+            return len(await list_step_ids(workload.world))
+
+    monkeypatch.setattr(FakeWorkspace, "compute", compute_slowly)
+    assert run_simulation(count_steps()) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one analyst could block the others")
+def test_limit_of_running_analyses_applies_to_every_analyst(monkeypatch):
+    async def submit_beyond_limit():
+        async with start_workload(0) as workload:
+            [gateway], [escrow] = map(workload.world.list_machines, (REQUESTER, ESCROW))
+            escrow.pause()
+            await submit_burst(workload, gateway, 4)
+            await asyncio.sleep(20)
+            colleague = replace(ANALYST, name="colleague")
+            call = gateway.services.gateway.submit(colleague, workload.create_draft(), "key")
+            error = await get_error(gateway.process.create_task(call))
+            escrow.resume()
+            return error
+
+    monkeypatch.setattr(coordination, "RUNNING_COUNT_MAX", 4)
+    assert isinstance(run_simulation(submit_beyond_limit()), OverloadedError)
