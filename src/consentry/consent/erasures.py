@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
-from consentry.consent.holdings import list_escrows
+from consentry.consent.holdings import list_escrows_for_deletion
 from consentry.consent.messages import DeleteSavedSteps, ListHoldings
 from consentry.consent.purges import Purges
 from consentry.consent.resources import Resources
@@ -56,7 +56,7 @@ class Erasures:
         key = f"{_PENDING_GROUP}/{change.table.snapshot_id}/{compute_digest(snapshot_ids)[:16]}"
         await resources.ledger.append([resources.create_record(key, request, group=_PENDING_GROUP)])
         waiting_for = await self._purges.stop_executions(snapshot_ids)
-        escrows = await list_escrows(resources)
+        escrows = await list_escrows_for_deletion(resources)
         replies = await gather_or_cancel(self._ask_escrow(escrow, request) for escrow in escrows)
         outcomes = [reply for reply in replies if reply is not None]
         return replace(
@@ -104,7 +104,7 @@ class Erasures:
             request = decode(record.value, DeleteSavedSteps)
             is_final = resources.environment.get_time() - record.time > _REPETITION_PERIOD_SECONDS
             is_final &= not await self._purges.stop_executions(request.snapshot_ids)
-            for escrow in await list_escrows(resources):
+            for escrow in await list_escrows_for_deletion(resources):
                 is_deleted = False
                 with contextlib.suppress(ConsentryError):
                     await self._delete_copies(escrow, request)

@@ -11,6 +11,7 @@ from consentry.consent.messages import DeleteDerivedData, ListHoldings
 from consentry.consent.notifications import notify_requester
 from consentry.consent.resources import Resources
 from consentry.consent.validity import find_local_decision, read_decisions
+from consentry.ledger.confirmed_time import CLOCK_SKEW_SECONDS_MAX
 from consentry.ledger.interface import Record
 from consentry.model.consent import DeletionReceipt
 from consentry.model.encoding import decode
@@ -68,6 +69,18 @@ async def list_escrows(resources: Resources, extra_seconds: float = 0.0) -> list
     escrows = {decode(record.value, str) async for page in pages for record in page}
     if resources.hold.may_have_lost_objects:
         escrows.update(member.name for member in environment.roster)
+    return sorted(escrows)
+
+
+async def list_escrows_for_deletion(resources: Resources, extra_seconds: float = 0.0) -> list[str]:
+    """Like `list_escrows`, and every earlier one in the roster if the clock may be ahead."""
+    escrows, environment = set(await list_escrows(resources, extra_seconds)), resources.environment
+    now = environment.get_time()
+    earlier = {name for name in await list_escrows(resources, now) if name in environment.roster}
+    if earlier - escrows and not await resources.confirmed_time.has_passed(
+        now - CLOCK_SKEW_SECONDS_MAX
+    ):
+        escrows |= earlier
     return sorted(escrows)
 
 

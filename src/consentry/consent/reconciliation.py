@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 
 from consentry.consent.contracts import Contracts
-from consentry.consent.holdings import Holdings, list_escrows
+from consentry.consent.holdings import Holdings, list_escrows_for_deletion
 from consentry.consent.messages import ListStoredContracts
 from consentry.consent.resources import Resources
 from consentry.consent.validity import find_local_decision, is_in_force, is_void
@@ -60,7 +60,7 @@ class Reconciliation:
 
     async def _list_escrows(self) -> list[str]:
         """Another owner's cells can outlast this member's approval by their retention."""
-        return await list_escrows(self._resources, DURATION_SECONDS_MAX)
+        return await list_escrows_for_deletion(self._resources, DURATION_SECONDS_MAX)
 
     async def _run_pass(self, escrow: str) -> None:
         """Also waits for an escrow that is out of the roster, while it may store anything."""

@@ -76,8 +76,8 @@ class RetentionTerms:
 
     async def delete_erased_cells(self, escrow: str, table: str) -> None:
         """Delete each object with a part that `table` no longer has. Tries `escrow` once."""
-        if escrow not in await self._list_escrows():
-            return
+        if not await self._resources.ledger.read_last([f"{RETENTION_USE_TOPIC}/"]):
+            return  # Otherwise no time decides, since this member's clock may be ahead.
         objects = await call_member(self._resources.transport, escrow, ListRetainedInputs())
         # Read after the objects, so that it has the parts of each concurrent load.
         tables = self._resources.tables

@@ -4,6 +4,7 @@ An object is what one stream added of one fragment. Its ledger record is the aut
 exists, so a file that returns with an old disk is deleted before it is offered.
 """
 
+import asyncio
 import contextlib
 import logging
 from collections.abc import Collection, Iterable, Sequence
@@ -143,7 +144,15 @@ class RetainedInputs:
             self._byte_count -= self.index.records[object_id].blob.byte_count
             self._index_bytes -= self._objects.pop(object_id)
         self.index.remove_object(object_id)
-        self._resources.tasks.start(self._resources.engine.cells.delete_object(object_id))
+        self._resources.tasks.start(self._delete_file(object_id))
+
+    async def _delete_file(self, object_id: str) -> None:
+        while True:
+            try:
+                return await self._resources.engine.cells.delete_object(object_id)
+            except OSError as error:
+                _logger.warning("cannot delete the retained object %s yet: %s", object_id, error)
+                await asyncio.sleep(_SWEEP_INTERVAL_SECONDS)
 
     def _is_closed(self, record: RetainedCells) -> bool:
         return self._resources.ledger.get_local(CLOSED_PREFIX + record.key) is not None
@@ -169,7 +178,7 @@ class RetainedInputs:
         live = {item.blob.blob_id: item for item in records if item.node == environment.node}
         for object_id in object_ids:
             if object_id not in live:
-                await cells.delete_object(object_id)
+                await self._delete_file(object_id)
         for object_id, record in live.items():
             self._index_object(record, await cells.read_index(object_id))
         await self._index_peer_objects(records)

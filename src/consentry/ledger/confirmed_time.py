@@ -12,6 +12,8 @@ from consentry.model.errors import ConsentryError
 from consentry.transport.hedging import call_member
 from consentry.transport.interface import Request, Transport
 
+CLOCK_SKEW_SECONDS_MAX = 3600.0  # Between members
+
 _SAMPLE_SIZE = 3
 _SAMPLE_INTERVAL_SECONDS = 5.0
 _CALL_TIMEOUT_SECONDS = 3.0

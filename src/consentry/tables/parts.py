@@ -22,10 +22,12 @@ from consentry.model.storage import PartDescription
 from consentry.tables.blobs import ReplicatedBlobStore
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.records import (
+    BLOB_GROUP,
     BLOB_PREFIX,
     PART_GROUP,
     PART_PREFIX,
     CatalogVersion,
+    LiveBlob,
     Part,
     Upload,
     decode_value,
@@ -149,9 +151,10 @@ class PartStore:
                 raise NotFoundError(f"part_id={part_id!r} was not uploaded to this member")
         return [decode_value(records[key], Upload) for key in keys]
 
-    async def is_any_deleted(self, parts: Sequence[Part]) -> bool:
-        keys = [CLOSED_PREFIX + BLOB_PREFIX + part.blob.blob_id for part in parts]
-        return bool(await self._read_records(keys))
+    async def select_undeleted(self, parts: Sequence[Part]) -> list[Part]:
+        by_key = {CLOSED_PREFIX + BLOB_PREFIX + part.blob.blob_id: part for part in parts}
+        closures = await self._read_records(sorted(by_key))
+        return [by_key[key] for key in sorted(by_key) if key not in closures]
 
     async def _read_records(self, keys: Sequence[str]) -> dict[str, Record]:
         records: dict[str, Record] = {}
@@ -160,8 +163,18 @@ class PartStore:
         return records
 
     def list_local_uploads(self) -> list[Upload]:
-        """Return the undeleted parts that the local replica knows."""
-        return [decode_value(record, Upload) for record in self._ledger.list_open_local(PART_GROUP)]
+        """Return the undeleted parts that the local replica knows.
+
+        One whose own record is missing has only its blob and time.
+        """
+        uploads = {}
+        for record in self._ledger.list_open_local(BLOB_GROUP):
+            if (live := decode_value(record, LiveBlob)).expires_at is None:
+                uploads[live.blob] = Upload(Part(live.blob, 0), (), record.time)
+        for record in self._ledger.list_open_local(PART_GROUP):
+            upload = decode_value(record, Upload)
+            uploads[upload.part.blob] = upload
+        return list(uploads.values())
 
     async def delete(self, part: Part) -> None:
         await self._blobs.delete(part.blob)

@@ -11,6 +11,7 @@ from itertools import pairwise
 
 from msgspec.structs import replace
 
+from consentry.ledger.confirmed_time import CLOCK_SKEW_SECONDS_MAX
 from consentry.model.tasks import gather_or_cancel
 from consentry.model.validation import DURATION_SECONDS_MAX
 from consentry.tables.catalog import VersionedCatalog
@@ -52,7 +53,6 @@ async def record_purge(
         current,
         purges=(*(item for item in current.purges if item not in old), reference),
         collected_until=max([current.collected_until, *(item.time for item in old)]),
-        retained_since=max(current.retained_since, now - _HISTORY_SECONDS),
     )
     return successor, replace(
         snapshot, purge=Purge(column_sets=tuple(sorted(column_sets, key=sorted)))
@@ -108,6 +108,8 @@ async def delete_history(
     name, kept_parts = snapshot.table.name, set(snapshot.parts)
     # An escrow can keep a step or cells of a snapshot for their retention after the last run on it.
     start_time = snapshot.table.loaded_at - _HISTORY_SECONDS - DURATION_SECONDS_MAX
+    if not await parts.confirmed_time.has_passed(snapshot.table.loaded_at - CLOCK_SKEW_SECONDS_MAX):
+        start_time = 0.0
     versions = await catalog.list_versions_since(start_time)
     versions += [await catalog.read_version(version.number - 1), version]  # Whatever their times
     table_names = {
@@ -142,6 +144,7 @@ async def delete_history(
         for upload in await parts.list_uploads()
         if upload.part not in kept_parts and await parts.is_purged(version, upload)
     ]
+    covered += await parts.select_undeleted(list(own_parts - kept_parts - set(covered)))
     covered += snapshot.purge.parts
     for offset in range(0, len(covered), _DELETION_BATCH_SIZE):
         await gather_or_cancel(map(parts.delete, covered[offset : offset + _DELETION_BATCH_SIZE]))

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
+from consentry.ledger.confirmed_time import CLOCK_SKEW_SECONDS_MAX
 from consentry.model.environment import Environment
 from consentry.model.errors import ConflictError
 from consentry.tables.catalog import VersionedCatalog
@@ -15,7 +16,6 @@ from consentry.tables.records import CatalogVersion, Upload
 SNAPSHOT_RETENTION_SECONDS = 31 * 86400.0
 # A load may add only parts that were uploaded this recently.
 UPLOAD_LIFETIME_SECONDS = 2 * 86400.0
-_CLOCK_SKEW_SECONDS_MAX = 3600.0  # Between members
 
 
 async def check_uploads(
@@ -68,8 +68,8 @@ async def delete_expired_parts(
             if (snapshot := await catalog.find_snapshot(snapshot_id)) is None:
                 is_complete = False
             else:
-                referenced_parts = set(snapshot.parts)
-                uploads[:] = [upload for upload in uploads if upload.part not in referenced_parts]
+                blob_ids = {part.blob.blob_id for part in snapshot.parts}
+                uploads[:] = [item for item in uploads if item.part.blob.blob_id not in blob_ids]
         return is_complete
 
     async def exclude_referenced(version: CatalogVersion) -> None:
@@ -95,7 +95,7 @@ async def delete_expired_parts(
         for versions in await catalog.list_version_ranges(period_start):
             for version in versions[:2]:  # The second has the parts of lost versions between them.
                 await exclude_referenced(version)
-    if uploads and await parts.confirmed_time.has_passed(now - _CLOCK_SKEW_SECONDS_MAX):
+    if uploads and await parts.confirmed_time.has_passed(now - CLOCK_SKEW_SECONDS_MAX):
         # The deletion takes a turn in the version sequence. It thereby sees every earlier load and
         # is seen by every later one, so a wrong clock cannot delete a part of a current table.
         await catalog.commit_change(environment.create_id(), create_successor)

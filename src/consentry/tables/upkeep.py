@@ -32,6 +32,7 @@ from consentry.model.tables import (
     check_column_names,
     normalize_table_name,
 )
+from consentry.model.tasks import gather_or_cancel
 from consentry.runtime.cache import LruCache
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.change_lock import RESERVATION_SECONDS
@@ -64,19 +65,29 @@ class TableUpkeep:
         )
 
     async def list_loads(self, name: str) -> list[LoadInfo]:
-        """Return the table's recent loads that have not been undone, newest first."""
+        """Return the table's recent loads that have not been undone, newest first.
+
+        The list ends before a load whose snapshot is lost, so that its first is always the latest.
+        """
         snapshot = await self._read_table(await self._catalog.read_current(), name)
-        originals = await self._catalog.read_snapshots(load.load_id for load in snapshot.loads)
-        return [
-            LoadInfo(
-                load.load_id,
-                "replace" if original.replaced_snapshot_id else "append",
-                load.row_count,
-                original.table.loaded_at,
-                original.table.loaded_by,
+        loads = snapshot.loads[::-1]
+        originals = await gather_or_cancel(
+            self._catalog.find_snapshot(load.load_id) for load in loads
+        )
+        infos = []
+        for load, original in zip(loads, originals, strict=True):
+            if original is None:
+                break
+            infos.append(
+                LoadInfo(
+                    load.load_id,
+                    "replace" if original.replaced_snapshot_id else "append",
+                    load.row_count,
+                    original.table.loaded_at,
+                    original.table.loaded_by,
+                )
             )
-            for load, original in zip(snapshot.loads, originals, strict=True)
-        ][::-1]
+        return infos
 
     async def undo_load(
         self,
@@ -103,7 +114,9 @@ class TableUpkeep:
                 snapshot = await self._apply_removal(user, version, base, removal)
                 return version, await self._reset_inferred_types(snapshot)
             replaced = await self._catalog.read_snapshot(original.replaced_snapshot_id)
-            is_deleted = await self._parts.is_any_deleted(replaced.parts)
+            is_deleted = set(await self._parts.select_undeleted(replaced.parts)) < set(
+                replaced.parts
+            )
             _check_restorable(version, base, original.table, is_deleted)
             restored = self._derive_snapshot(user, replaced, removal_version=version.number + 1)
             restored_ids = (*version.restored_snapshot_ids, restored.table.snapshot_id)

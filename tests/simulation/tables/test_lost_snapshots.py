@@ -4,12 +4,14 @@ import asyncio
 
 import pytest
 
+from consentry.ledger.checksums import delete_dangling_open_rows
 from consentry.model.errors import NotFoundError, StaleRequestError
 from consentry.model.tables import DeletionRequest
 from consentry.runtime.cache import LruCache
-from consentry.tables.records import SNAPSHOT_PREFIX
+from consentry.tables.records import PART_PREFIX, SNAPSHOT_PREFIX
 from tests.simulation.tables.test_late_changes import ADMIN, NAME
 from tests.simulation.tables.test_store import advance_clocks
+from tests.simulation.tables.test_upkeep import delete_rows
 
 
 async def lose_snapshot(machines, change_table):
@@ -34,6 +36,19 @@ async def lose_snapshot(machines, change_table):
     await asyncio.sleep(30)
     assert not await first.ledger.read([SNAPSHOT_PREFIX + snapshot_id])
     return snapshot_id
+
+
+async def lose_records(machine, keys):
+    """Remove `keys` from a member's only replica, as a backup does with corrupt records."""
+    await asyncio.sleep(120)  # Until the checkpoint
+    store = machine.ledger._store
+    for key in keys:
+        assert store.commits._connection.execute(
+            "DELETE FROM records WHERE key = ?", (key,)
+        ).rowcount
+    delete_dangling_open_rows(store.commits._connection)
+    store.index.clear_caches()
+    machine.tables._catalog._snapshots = LruCache(16)
 
 
 async def commit_purge(machine, where):
@@ -145,14 +160,8 @@ def test_purge_finds_the_part_of_a_lost_replacement_and_keeps_other_tables(
         lost_id, version_key, lost_files = await load_table({"customer": [1]})
         _, _, purged_files = await load_table({"id": [1]})
         await machine.upload({"later": [1]})
-        await asyncio.sleep(120)  # Until the checkpoint
         keys = [SNAPSHOT_PREFIX + lost_id, SNAPSHOT_PREFIX + foreign_id]
-        store = machine.ledger._store
-        for key in keys + [replaced_key, version_key] * is_version_lost:
-            statement = "DELETE FROM records WHERE key = ?"
-            assert store.commits._connection.execute(statement, (key,)).rowcount
-        store.index.clear_caches()
-        machine.tables._catalog._snapshots = LruCache(16)
+        await lose_records(machine, keys + [replaced_key, version_key] * is_version_lost)
         expected = set(machine.list_files()) - lost_files - purged_files
 
         await machine.tables.upkeep.delete_purged_parts((await commit_purge(machine, "id = 1"))[1])
@@ -160,5 +169,35 @@ def test_purge_finds_the_part_of_a_lost_replacement_and_keeps_other_tables(
         assert set(machine.list_files()) == expected
         change = await machine.tables.upkeep.undo_load(ADMIN, "cards", replacement_id)
         assert await machine.read_values(change.table.snapshot_id, column="card") == [7]
+
+    simulate(run_scenario, node_count=1)
+
+
+@pytest.mark.parametrize("is_purged", [False, True])
+def test_part_whose_record_is_lost_is_still_deleted(simulate, is_purged):
+    async def run_scenario(machines):
+        (machine,) = machines
+        await machine.load({"id": [1, 2]})
+        (blob_id,) = machine.list_files()
+        await lose_records(machine, [PART_PREFIX + blob_id])
+        advance_clocks(machines, 40)
+        await machine.tables.apply_retention()
+        assert await machine.read_values() == [1, 2]
+        await delete_rows(machine, "id = 1", purge=is_purged)
+        if not is_purged:
+            advance_clocks(machines, 40)
+            await machine.tables.apply_retention()
+        assert blob_id not in machine.list_files()
+
+    simulate(run_scenario, node_count=1)
+
+
+def test_history_lists_the_loads_after_a_lost_snapshot(simulate):
+    async def run_scenario(machines):
+        (machine,) = machines
+        load_ids = [(await machine.load({"id": [index]})).snapshot_id for index in range(4)]
+        await lose_records(machine, [SNAPSHOT_PREFIX + load_ids[1]])
+        loads = await machine.tables.upkeep.list_loads(NAME)
+        assert [load.load_id for load in loads] == [load_ids[3], load_ids[2]]
 
     simulate(run_scenario, node_count=1)

@@ -1,10 +1,12 @@
 """A table change under a wrong clock does not shorten the retention of other snapshots."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from consentry.model.errors import ConflictError
+from consentry.model.tables import DeletionRequest
 from tests.simulation.tables.test_late_changes import ADMIN, NAME
 from tests.simulation.tables.test_store import advance_clocks
 
@@ -53,5 +55,28 @@ def test_undo_does_not_restore_deleted_parts(simulate):
         with pytest.raises(ConflictError, match="has been deleted"):
             await machine.tables.upkeep.undo_load(ADMIN, NAME, replacement.snapshot_id)
         assert await machine.read_values() == [2]
+
+    simulate(run_scenario, node_count=1)
+
+
+def test_purge_under_a_clock_that_is_ahead_affects_only_its_table(simulate):
+    async def run_scenario(machines):
+        (machine,) = machines
+        upkeep = machine.tables.upkeep
+        await machine.load({"id": [1]})
+        earlier = await machine.load({"id": [2]}, "replace")
+        expected_files = machine.list_files()
+        purged = [await machine.load({name: [1]}, "replace", name="other") for name in ("a", "id")]
+        advance_clocks(machines, 100)
+        with mock.patch.object(machine.blobs.confirmed_time, "has_passed", return_value=False):
+            _, number = await upkeep.delete_rows(ADMIN, "other", DeletionRequest("true", True))
+            _, history = await upkeep.delete_purged_parts(number)
+        assert machine.list_files() == expected_files
+        advance_clocks(machines, -100)
+        later = await machine.load({"id": [3]}, "replace")
+        for replacement in (later, earlier):
+            await upkeep.undo_load(ADMIN, NAME, replacement.snapshot_id)
+        assert await machine.read_values() == [1]
+        assert history.snapshot_ids == tuple(table.snapshot_id for table in purged)
 
     simulate(run_scenario, node_count=1)

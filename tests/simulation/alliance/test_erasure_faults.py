@@ -1,0 +1,53 @@
+"""Escrows delete their copies despite an owner's wrong clock, or a deletion that fails."""
+
+import asyncio
+import errno
+from unittest import mock
+
+import pytest
+
+from consentry.model.contract import ReuseDraft
+from tests.simulation.alliance.data import TABLES
+from tests.simulation.alliance.scenarios import SCOPE, start_workload
+from tests.simulation.alliance.test_escrow_limits import list_step_ids
+from tests.simulation.alliance.workload import ESCROW, OWNERS, RETAINING_POLICY
+from tests.simulation.runner import run_simulation
+
+OWNER = OWNERS[0]
+
+
+@pytest.mark.parametrize("operation", ["purge", "revocation"])
+def test_owner_whose_clock_is_ahead_has_its_step_deleted(operation):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            draft = workload.create_draft(reuse=ReuseDraft(("joined",), "1h"))
+            await workload.run_analysis(draft, fetch_count=0)
+            assert await list_step_ids(workload.world)
+            (machine,) = workload.world.list_machines(OWNER)
+            machine.clock_error = 100 * 86400.0
+            await asyncio.sleep(10)
+            if operation == "purge":
+                await workload.purge_table(OWNER, TABLES[0])
+            else:
+                await workload.officers[OWNER].revoke(SCOPE)
+                await asyncio.sleep(200)
+            assert not await list_step_ids(workload.world)
+            machine.clock_error = 0.0
+
+    run_simulation(run_scenario())
+
+
+def test_failed_deletion_of_cells_is_repeated():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await workload.officers[OWNER].apply_policy(RETAINING_POLICY)
+            await workload.run_analysis(workload.create_draft(), fetch_count=0)
+            store = workload.world.list_machines(ESCROW)[0].cell_store
+            with mock.patch.object(store, "delete_object", side_effect=OSError(errno.EIO, "")):
+                await workload.officers[OWNER].revoke(SCOPE)
+                await asyncio.sleep(150)
+            assert store.objects
+            await asyncio.sleep(90)
+            assert not store.objects
+
+    run_simulation(run_scenario())
