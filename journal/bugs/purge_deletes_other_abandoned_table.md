@@ -8,4 +8,5 @@
   snapshot of that ledger has are still matched by columns, like other unused uploads.
 - **Cost:** The node reads all catalog versions and snapshots once at that time. Not measured.
 - **Test:** `tests/integration/operations/test_histories.py::test_purge_selects_abandoned_parts_by_their_table_and_not_their_columns`
-- **Failed attempts:** None.
+- **Failed attempts:** The first version skipped directories that had been written before it, as a model-run test found. They
+  are now converted, and matched by columns (`tests/unit/node/test_abandoned.py`).

@@ -7,7 +7,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
-from consentry.ledger.checksums import describe_corruption
+from consentry.ledger.checksums import describe_corruption, is_intact_header
 from consentry.ledger.database import Database, SyncError
 from consentry.ledger.redo_log import encode_frame
 from consentry.ledger.schema import INDEX_COPY_PREFIX, TABLE_LAYOUTS, Change, Row, RowKey, Table
@@ -41,7 +41,9 @@ class GroupCommit:
     def __init__(self, database: Database, release_memory: Callable[[], None]) -> None:
         self._database = database
         self._release_memory = release_memory
+        self.is_only_replica = database.is_only_replica
         self._connection = database.connection
+        self._connection.create_function("is_intact_header", -1, lambda *row: is_intact_header(row))
         self._loop = asyncio.get_running_loop()
         self._log = database.read_log()
         database.rewrite_log()  # Replay stops at a lost frame, and would drop all later ones.

@@ -280,7 +280,7 @@ class RecordIndex:
 
     def find_topic_rows(self, query: ListTopic) -> list[Entry]:
         """Like `find_topic_entries`, without the archive."""
-        statement, parameters = _create_topic_statement(query)
+        statement, parameters = _create_topic_statement(query, self._commits.is_only_replica)
         pending_rows = self._pending_rows
         limit = query.limit
         while True:  # Pending rows replace stored ones, which must not shorten the page.
@@ -330,26 +330,30 @@ class RecordIndex:
         return Record(entry.key, row[-1], entry.time, entry.group, row[-3], row[-2])
 
 
-def _create_topic_statement(query: ListTopic) -> tuple[str, list[object]]:
+def _create_topic_statement(query: ListTopic, is_only_replica: bool) -> tuple[str, list[object]]:
     # The inequalities let SQLite use the partial indexes.
     index, condition = "records_by_topic", "topic != ''"
     parameters: list[object] = [query.topic, query.key_prefix]
+    row_filter = "instr(key, ?2) = 1"
     if query.subject is not None:
         index = "records_by_subject"
         condition = _format_equality(SHORT_SUBJECT_EXPRESSION, "subject", "?3")
+        condition += " AND subject != ''"
         # Without the plus, SQLite substitutes the parameter into the index's expression.
-        condition += " AND subject != '' AND +subject = ?3"
+        row_filter += " AND +subject = ?3"
         parameters.append(query.subject)
     elif "/" in query.key_prefix:
         index = "records_by_kind"
         condition += f" AND {_format_equality(KIND_EXPRESSION, 'key', '?2')}"
+    if is_only_replica:  # No peer would supply a row that fails the filter because it is corrupt.
+        row_filter += f" OR NOT is_intact_header({HEADER_COLUMNS})"
     comparison, direction = ("<", "DESC") if query.is_descending else (">", "ASC")
     if query.cursor is not None:
         condition += f" AND (time, key) {comparison} (?, ?)"
         parameters += query.cursor
     return (
         f"SELECT {HEADER_COLUMNS} FROM records INDEXED BY {index}"
-        f" WHERE topic = ?1 AND instr(key, ?2) = 1 AND {condition}"
+        f" WHERE topic = ?1 AND ({row_filter}) AND {condition}"
         f" ORDER BY time {direction}, key {direction} LIMIT ?",
         parameters,
     )

@@ -30,6 +30,7 @@ from consentry.tables.records import (
 # The table parts that the node had at that time. It exists until `move_unknown_blobs` has run.
 _BLOB_LIST_NAME = "blobs.txt"
 _TABLES_FILE_NAME = "tables.json"  # An `AbandonedTables`
+_PURGE_LIST_NAME = "purges.txt"  # Its earlier form, with only the `purge_ids`
 _PURGE_INTERVAL_SECONDS = 1.0
 _COLUMN_TASK = "consentry.tables.parquet_tasks:read_column_names"
 _PARQUET_MAGIC = b"PAR1"
@@ -133,6 +134,10 @@ class AbandonedPartPurger:
         if version == self._applied_version:
             return
         purge_ids, is_complete = list_purge_ids(self._ledger)
+        for path in self._parent.glob(f"*/{_PURGE_LIST_NAME}"):
+            state = AbandonedTables(set(path.read_text().split()), {})
+            write_file(path.with_name(_TABLES_FILE_NAME), msgspec.json.encode(state))
+            path.unlink()
         for path in sorted(self._parent.glob(f"*/{_TABLES_FILE_NAME}")):
             state = msgspec.json.decode(path.read_bytes(), type=AbandonedTables)
             for purge_id in sorted(set(purge_ids) - state.purge_ids):

@@ -90,7 +90,9 @@ def test_running_replica_omits_no_record_from_a_corrupt_index(path, name):
         page_offsets = [(page - 1) * 4096 for (page,) in connection.execute(statement)]
     data = path.read_bytes()
     offsets = [offset + CELL_COUNT_OFFSET for offset in page_offsets]
-    for offset in [*offsets, *list_offsets(data, b"audits"), *list_offsets(data, b"permits")]:
+    for text in (b"audits", b"permits", b"contracts", b"policy/"):
+        offsets += list_offsets(data, text)
+    for offset in offsets:
 
         async def verify_query(store, offset=offset):
             flip_bit(path, offset)
