@@ -19,10 +19,14 @@ from consentry.ledger.intents import Intents, Write
 from consentry.ledger.interface import Ledger, Record
 from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.environment import Environment
-from consentry.model.errors import ConsentryError, ErrorInfo, UnavailableError
+from consentry.model.errors import AuthenticationError, ConsentryError, ErrorInfo, UnavailableError
 from consentry.model.records import get_sequence_key
 
 ResultT = TypeVar("ResultT")
+
+
+class ExpiredTokenError(AuthenticationError):
+    """The token has expired, and is not revoked."""
 
 
 class RequestOutcome:
@@ -89,8 +93,16 @@ class RecordedOutcome(RequestOutcome):
     async def authorize_write(self, write: Write) -> None:
         if self._token_id is not None:
             intents = Intents(self._environment, self._ledger)
-            closure = await intents.open_intent(self._token_id, write, self.check_token)
-            self._closures.append(closure)
+            check_token = self._check_continuation if self._closures else self.check_token
+            self._closures.append(await intents.open_intent(self._token_id, write, check_token))
+
+    async def _check_continuation(self) -> None:
+        """A request that has written cannot be refused, and only a revocation stops it."""
+        try:
+            with suppress(ExpiredTokenError):
+                await self.check_token()
+        except AuthenticationError as error:
+            raise UnavailableError(f"the request may have taken effect in part: {error}") from None
 
     def close_intents(self) -> None:
         """The request must have succeeded. Any node settles the intents of a failed one."""

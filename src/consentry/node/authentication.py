@@ -15,7 +15,7 @@ import msgspec
 
 from consentry.ledger.intents import Intents, Write
 from consentry.ledger.interface import Ledger, Record
-from consentry.ledger.requests import UNRECORDED, RequestOutcome
+from consentry.ledger.requests import UNRECORDED, ExpiredTokenError, RequestOutcome
 from consentry.model.api import IssuedToken, TokenInfo
 from consentry.model.encoding import decode, encode
 from consentry.model.environment import Environment
@@ -176,7 +176,7 @@ class TokenStore:
         if info.revoked_at is not None:
             raise AuthenticationError("the token was revoked; ask an admin for a new one")
         if self._environment.get_time() >= info.expires_at:
-            raise AuthenticationError("the token has expired; ask an admin for a new one")
+            raise ExpiredTokenError("the token has expired; ask an admin for a new one")
         return User(info.user, frozenset(info.roles))
 
     async def _renew_lease(self, token_id: str) -> TokenInfo | None:

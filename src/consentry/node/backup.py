@@ -43,13 +43,14 @@ from consentry.tables.records import (
 )
 
 
-def copy_node_directory(source: Path, destination: Path) -> list[Path]:
+def copy_node_directory(source: Path, destination: Path) -> list[str]:
     """Copy everything durable, and mark the copy of the ledger as possibly out of date.
 
     A node that starts from the copy catches up from its peers. If most nodes start from copies,
     later revocations may be lost, so they wait for an operator, and the member is then on hold.
 
     Returns the relative paths of the files that the ledger lists, and that are missing or corrupt.
+    The ledger's path is followed by any table that it lacks records of.
     """
     config = load_config(source)
     if destination.resolve().is_relative_to(config.directory):
@@ -75,48 +76,55 @@ def copy_node_directory(source: Path, destination: Path) -> list[Path]:
     return sorted(missing_paths)
 
 
-def _mark_and_verify_copy(directory: Path, node_count: int) -> set[Path]:
+def _mark_and_verify_copy(directory: Path, node_count: int) -> set[str]:
     with closing(open_database(directory / LEDGER_FILE_NAME, node_count)) as database:
         was_initialized = database.set_initialized(False)
         if database.corruption is not None:
             database.delete_corrupt_records()
     missing_paths = asyncio.run(_list_missing_files(directory, node_count, was_initialized))
     if database.corruption is not None:
-        missing_paths.add(Path(LEDGER_FILE_NAME))
+        missing_paths.add(LEDGER_FILE_NAME)
     return missing_paths
 
 
-async def _list_missing_files(directory: Path, node_count: int, was_initialized: bool) -> set[Path]:
+async def _list_missing_files(directory: Path, node_count: int, was_initialized: bool) -> set[str]:
     store = Store(open_database(directory / LEDGER_FILE_NAME, node_count))
     try:
         for digest in store.archive.list_digests():
             with suppress(ArchiveFileError):
                 store.archive.read_verified_file(digest)
-        paths = {Path(ARCHIVE_DIRECTORY_NAME, name) for name in store.archive.unreadable_digests}
+        paths = {f"{ARCHIVE_DIRECTORY_NAME}/{name}" for name in store.archive.unreadable_digests}
         if not (was_initialized or History(store, "", node_count).get_state().is_complete):
-            paths.add(Path(LEDGER_FILE_NAME))  # A replacement that has not finished its recovery
-        if (part_ids := _list_current_parts(store)) is None:
-            paths.add(Path(LEDGER_FILE_NAME))
-        for blob in _iter_required_blobs(store, part_ids or set()):
+            paths.add(LEDGER_FILE_NAME)  # A replacement that has not finished its recovery
+        part_ids, incomplete_tables = _list_current_parts(store)
+        for name in incomplete_tables:
+            paths.add(f"{LEDGER_FILE_NAME} (table {name}: replace or drop it if this persists)")
+        for blob in _iter_required_blobs(store, part_ids):
             path = directory / BLOB_DIRECTORY_NAME / blob.blob_id
             if not path.exists() or compute_checksums(path)[0] != blob.checksum:
-                paths.add(path.relative_to(directory))
+                paths.add(str(path.relative_to(directory)))
         return paths
     finally:
         await store.commits.close()
 
 
-def _list_current_parts(store: Store) -> set[str] | None:
-    """Return None if a record of a current table is missing, as after a missed write."""
+def _list_current_parts(store: Store) -> tuple[set[str], list[str]]:
+    """Also return the current tables that lack a record, as after a missed write."""
     last = store.get_last_record(CATALOG_PREFIX)
-    part_ids = set()
-    for snapshot_id in decode_value(last, CatalogVersion).snapshot_ids.values() if last else ():
-        if (record := store.get_record(SNAPSHOT_PREFIX + snapshot_id)) is None:
-            return None
-        part_ids |= {part.blob.blob_id for part in decode_value(record, Snapshot).parts}
     open_keys = {entry.key for entry in store.index.find_open_entries(BLOB_GROUP, PART_GROUP)}
-    keys = {prefix + part_id for part_id in part_ids for prefix in (BLOB_PREFIX, PART_PREFIX)}
-    return part_ids if keys <= open_keys else None
+    part_ids, incomplete_tables = set(), []
+    for name, snapshot_id in (
+        decode_value(last, CatalogVersion).snapshot_ids.items() if last else ()
+    ):
+        record = store.get_record(SNAPSHOT_PREFIX + snapshot_id)
+        parts = decode_value(record, Snapshot).parts if record else ()
+        part_ids |= {part.blob.blob_id for part in parts}
+        keys = {
+            prefix + part.blob.blob_id for part in parts for prefix in (BLOB_PREFIX, PART_PREFIX)
+        }
+        if record is None or not keys <= open_keys:
+            incomplete_tables.append(name)
+    return part_ids, incomplete_tables
 
 
 def _iter_required_blobs(store: Store, current_part_ids: set[str]) -> Iterator[Blob]:

@@ -6,8 +6,8 @@ import itertools
 import pytest
 
 from consentry.ledger.intents import INTENT_GROUP, Intents
-from consentry.ledger.requests import RecordedOutcome
-from consentry.model.errors import AuthenticationError
+from consentry.ledger.requests import ExpiredTokenError, RecordedOutcome
+from consentry.model.errors import AuthenticationError, UnavailableError
 from consentry.model.holds import EndHoldRequest
 from consentry.model.records import AUDIT_TOPIC
 from consentry.node.authentication import TokenStore
@@ -177,7 +177,8 @@ async def pause_request(prepare_request, directory, pause_index, is_revoked=True
         final = await run_task(read_effect(other))
         if is_revoked:
             assert final == expected, "a write followed the revocation"
-            assert isinstance(request.exception(), AuthenticationError | None)
+            error_type = AuthenticationError if final == initial else UnavailableError
+            assert isinstance(request.exception(), error_type | None)
         assert request.exception() or final != initial
         if prepare_request is prepare_hold_end and (await get_hold(workload.world, member)).is_held:
             await end_hold(workload.world, member)
@@ -213,3 +214,28 @@ def test_removed_rule_is_detected(prepare_request, function_name, old, new, tmp_
     edit = Edit(f"ledger.intents:Intents.{function_name}", old, new)
     with apply_mutation([edit]), pytest.raises(AssertionError, match="followed the revocation"):
         pause_at_each_step(prepare_request, tmp_path)
+
+
+@pytest.mark.parametrize("prepare_request", [prepare_approval, prepare_hold_end])
+@pytest.mark.parametrize("valid_check_count", range(4))
+def test_request_whose_token_expires_has_all_effects_or_none(prepare_request, valid_check_count):
+    check_indexes = itertools.count()
+
+    async def authenticate():
+        if next(check_indexes) >= valid_check_count:
+            raise ExpiredTokenError("the token has expired")
+
+    async def run_scenario():
+        async with start_workload(0, [OWNER]) as workload:
+            send_request, read_effect = await prepare_request(workload)
+            machine = workload.world.list_machines(OWNER)[0]
+            initial = await machine.process.create_task(read_effect(machine))
+            outcome = RecordedOutcome(machine.environment, machine.ledger, "id", authenticate, "id")
+            request = machine.process.create_task(send_request(machine.services, outcome))
+            await asyncio.wait([request])
+            added_keys = await machine.process.create_task(read_effect(machine)) - initial
+            assert len(added_keys) == (0 if request.exception() else 2)
+            if prepare_request is prepare_hold_end and request.exception():
+                await end_hold(workload.world, OWNER)
+
+    run_simulation(run_scenario())

@@ -95,6 +95,7 @@ def test_backup_of_a_ledger_with_a_gap_fails(directory, tmp_path, key):
         connection.execute("DELETE FROM records WHERE key = ?", (key,))
     result = run_node_command("backup", directory, tmp_path / "backup")
     assert (result.exit_code, "ledger.db" in result.output) == (1, True), result.output
+    assert "table payments" in result.output
 
 
 def test_backup_of_a_corrupt_record_fails(directory, tmp_path):
