@@ -61,7 +61,7 @@ class Database(Protocol):
     connection: sqlite3.Connection  # For reads. It sees each checkpoint atomically
     checkpoint_bytes: int  # The size of a log file at which a checkpoint starts
     archive_files: ArchiveFiles
-    is_only_replica: bool  # It then has two copies of each frame and of each index
+    is_only_replica: bool  # It then has two copies of each frame
     corruption: str | None  # Describes a corrupt record that was found at the start
 
     def read_log(self) -> RedoLog: ...

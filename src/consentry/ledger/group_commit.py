@@ -91,7 +91,7 @@ class GroupCommit:
 
     def read_indexed(self, statement: str, parameters: Sequence[object]) -> list[Any]:
         """Like `read`, and compare with the copy of the index that follows `INDEXED BY`, if any."""
-        if not self._database.is_only_replica or "INDEXED BY " not in statement:
+        if "INDEXED BY " not in statement:
             return self.read(statement, parameters)
         copy_statement = statement.replace("INDEXED BY ", f"INDEXED BY {INDEX_COPY_PREFIX}")
         self.read("BEGIN")  # A checkpoint may commit between the two statements.

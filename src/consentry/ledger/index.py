@@ -345,7 +345,8 @@ def _create_topic_statement(query: ListTopic, is_only_replica: bool) -> tuple[st
     elif "/" in query.key_prefix:
         index = "records_by_kind"
         condition += f" AND {_format_equality(KIND_EXPRESSION, 'key', '?2')}"
-    if is_only_replica:  # No peer would supply a row that fails the filter because it is corrupt.
+    # Damage must not hide a row. Any other search may reject too many rows to verify them.
+    if is_only_replica or query.subject is not None or query.key_prefix.endswith("/"):
         row_filter += f" OR NOT is_intact_header({HEADER_COLUMNS})"
     comparison, direction = ("<", "DESC") if query.is_descending else (">", "ASC")
     if query.cursor is not None:

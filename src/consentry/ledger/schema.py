@@ -65,8 +65,8 @@ CREATE INDEX records_by_subject ON records
 """
 
 OPEN_RECORDS_INDEX = "sqlite_autoindex_open_records_1"  # The table itself
-# SQLite does not notice that a corrupt index lacks an entry. A replica without peers to compare its
-# matches with has a copy of each index, whose name has this prefix.
+# SQLite does not notice that a corrupt index lacks an entry. Two majorities may share only one
+# replica, so each has a copy of each index, whose name has this prefix.
 INDEX_COPY_PREFIX = "copy_of_"
 _INDEX_COPIES = {
     "records_by_locator": "records (locator)",
@@ -142,9 +142,8 @@ def prepare_schema(connection: sqlite3.Connection, node_count: int, first_frame_
             f"the ledger was created for {stored_count} nodes, but the member has {node_count}"
         )
     add_missing_checksums(connection)
-    if node_count == 1:
-        for name, target in _INDEX_COPIES.items():
-            connection.execute(f"CREATE INDEX IF NOT EXISTS {INDEX_COPY_PREFIX}{name} ON {target}")
+    for name, target in _INDEX_COPIES.items():
+        connection.execute(f"CREATE INDEX IF NOT EXISTS {INDEX_COPY_PREFIX}{name} ON {target}")
 
 
 def apply_changes(connection: sqlite3.Connection, changed_rows: ChangedRows, frame_id: int) -> None:

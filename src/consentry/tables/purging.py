@@ -47,7 +47,11 @@ async def record_purge(
             column_sets.add(get_column_names(earlier.table.columns))
         previous_id = snapshot_id
     column_sets |= await _find_lost_column_sets(catalog, parts, [*versions, current], name)
-    old = [item for item in current.purges if item.time < now - 2 * UPLOAD_LIFETIME_SECONDS]
+    old = [
+        item
+        for item in current.purges
+        if await parts.confirmed_time.has_passed(item.time + 2 * UPLOAD_LIFETIME_SECONDS)
+    ]
     reference = PurgeReference(current.number + 1, snapshot.table.snapshot_id, now)
     successor = replace(
         current,

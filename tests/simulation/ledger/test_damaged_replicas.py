@@ -1,4 +1,4 @@
-"""Damage that one of three replicas cannot detect loses none of the member's records."""
+"""Damage to one of three replicas loses none of the member's records."""
 
 import asyncio
 
@@ -6,6 +6,7 @@ import pytest
 
 from consentry.ledger.interface import Record
 from consentry.ledger.redo_log import BLOCK_BYTES
+from consentry.model.errors import UnavailableError
 from tests.simulation.ledger.scenarios import HOLD_SECONDS, Scenario
 from tests.simulation.ledger.test_histories import append
 from tests.simulation.runner import run_simulation
@@ -19,6 +20,19 @@ def corrupt_frame(disk, key, offset):
     (data,) = (item for item in log_files if key.encode() in item)
     data[data.index(key.encode()) // BLOCK_BYTES * BLOCK_BYTES + offset] ^= 4
     disk.image = disk.image._replace(log_files=tuple(map(bytes, log_files)))
+
+
+def corrupt_topic_index(ledger):
+    ledger._store.commits._connection.executescript(
+        """
+        DROP INDEX records_by_topic;
+        CREATE INDEX records_by_topic ON records (topic, time)
+        WHERE topic != '' AND key != 'policy/1';
+        PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = replace(sql, ' AND key != ''policy/1''', '');
+        PRAGMA writable_schema = RESET;
+        """
+    )
 
 
 async def verify_every_majority(scenario):
@@ -63,17 +77,28 @@ def test_member_omits_no_record_that_one_topic_index_lacks(node_index):
         await append(scenario.machines[0], RECORDS)
         await asyncio.sleep(4 * HOLD_SECONDS)  # Until the checkpoint
         ledger = scenario.machines[node_index].ledger
-        ledger._store.commits._connection.executescript(
-            """
-            DROP INDEX records_by_topic;
-            CREATE INDEX records_by_topic ON records (topic, time)
-            WHERE topic != '' AND key != 'policy/1';
-            PRAGMA writable_schema = ON;
-            UPDATE sqlite_schema SET sql = replace(sql, ' AND key != ''policy/1''', '');
-            PRAGMA writable_schema = RESET;
-            """
-        )
-        assert ledger.list_records_local("audits", "") == RECORDS[::2]
-        await verify_every_majority(scenario)
+        corrupt_topic_index(ledger)
+        with pytest.raises(UnavailableError, match="differs from its copy"):
+            ledger.list_records_local("audits", "")
+        for machine in scenario.machines:
+            if machine.ledger is not ledger:
+                listing = machine.process.create_task(machine.ledger.list_records("audits"))
+                assert await listing == RECORDS
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("reader_index", [1, 2])
+def test_listing_fails_if_its_only_replica_of_a_record_has_a_corrupt_index(reader_index):
+    async def run_scenario():
+        scenario = await Scenario.start(0, 3)
+        scenario.isolate(2)
+        await append(scenario.machines[0], RECORDS)
+        await asyncio.sleep(4 * HOLD_SECONDS)
+        corrupt_topic_index(scenario.machines[1].ledger)
+        scenario.isolate(0)
+        reader = scenario.machines[reader_index]
+        with pytest.raises(UnavailableError):
+            await reader.process.create_task(reader.ledger.list_records("audits"))
 
     run_simulation(run_scenario())

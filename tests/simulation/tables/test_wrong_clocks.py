@@ -80,3 +80,17 @@ def test_purge_under_a_clock_that_is_ahead_affects_only_its_table(simulate):
         assert history.snapshot_ids == tuple(table.snapshot_id for table in purged)
 
     simulate(run_scenario, node_count=1)
+
+
+def test_purges_under_a_clock_that_is_ahead_prevent_no_later_load(simulate):
+    async def run_scenario(machines):
+        (machine,) = machines
+        await machine.load({"id": [1]})
+        with mock.patch.object(machine.blobs.confirmed_time, "has_passed", return_value=False):
+            for day_count in (95, 5):
+                advance_clocks(machines, day_count)
+                await machine.tables.upkeep.delete_rows(ADMIN, NAME, DeletionRequest("true", True))
+        advance_clocks(machines, -100)
+        assert (await machine.load({"id": [2]})).row_count == 1
+
+    simulate(run_scenario, node_count=1)

@@ -118,6 +118,21 @@ def test_corrupt_frame_marks_the_replica_as_old(tmp_path, frame_index, offset, i
     assert [run_with_store(path, get_is_initialized) for _ in range(2)] == [is_initialized] * 2
 
 
+def test_running_replica_omits_no_record_from_a_corrupt_topic_index(path):
+    data = path.read_bytes()
+    for offset in list_offsets(data, b"audits"):
+
+        async def verify_listing(store, offset=offset):
+            flip_bit(path, offset)
+            store.commits.read("PRAGMA shrink_memory")
+            with suppress(UnavailableError):
+                query = ListTopic({}, "audits", None, "", None, 9, False)
+                assert len(store.index.find_topic_entries(query)) == len(RECORDS)
+
+        path.write_bytes(data)
+        run_with_store(path, verify_listing)
+
+
 async def fill_wal(store):
     for number in range(40):
         await store_record(store, f"large/{number}", bytes(500_000))

@@ -1,4 +1,4 @@
-"""A replica without peers has two copies of each redo frame and of each index."""
+"""A replica without peers survives damage to a redo frame, and detects damage to an index."""
 
 import asyncio
 import sqlite3

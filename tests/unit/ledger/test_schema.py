@@ -114,4 +114,5 @@ def test_keys_of_one_contract_dirty_one_page_of_a_large_index(tmp_path):
         connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
         write_contracts(connection, 50)
         _, page_count, _ = connection.execute("PRAGMA wal_checkpoint").fetchone()
-    assert page_count < 2.5 * 50  # With page splits. An index in key order writes over 250.
+    # Per copy of the index, with page splits. One in key order writes over 250.
+    assert page_count / 2 < 2.5 * 50

@@ -107,6 +107,14 @@ def test_backup_of_a_corrupt_record_fails(directory, tmp_path):
         assert database.corruption is None  # So peers can copy its other records.
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup rebuilds no index")
+def test_backup_keeps_the_other_records_if_an_indexed_column_is_corrupt(directory, tmp_path):
+    path = directory / "ledger.db"
+    path.write_bytes(path.read_bytes().replace(b"policy/1the policy", b"policy/3the policy"))
+    run_node_command("backup", directory, tmp_path / "backup")
+    assert run_node_command("restore", tmp_path / "backup", tmp_path / "restored").exit_code == 0
+
+
 def test_failed_write_is_reported_before_sqlite_can_discard_it(directory, tmp_path, monkeypatch):
     """Linux reports the error to the first sync of the file only."""
     errors = [OSError(errno.EIO, "Input/output error")]
