@@ -9,4 +9,5 @@
 - **Cost:** A job during which the step expires is computed again. One that is already with the engine may still read the step,
   but its output is discarded.
 - **Test:** `tests/simulation/alliance/test_step_retention.py::test_queued_run_recomputes_a_step_that_expires`
-- **Failed attempts:** None.
+- **Failed attempts:** A model-run test of the fix found that the discarded result stayed on disk, unknown to any revocation. It
+  is now deleted (`test_result_from_an_expired_step_is_deleted`).

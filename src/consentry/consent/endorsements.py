@@ -43,7 +43,10 @@ async def list_endorsers(
     """
 
     def list_revocation_keys(endorsement: EndorsementRecord) -> list[str]:
-        endorsed = endorsement.scopes or [ScopeGeneration(item.scope, 0) for item in scopes]
+        named = {item.scope for item in endorsement.scopes}
+        # Any revocation of a scope that a policy has added since may follow the endorsement.
+        added = (ScopeGeneration(item.scope, 0) for item in scopes if item.scope not in named)
+        endorsed = (*endorsement.scopes, *added)
         return [item.revocation_key for item in endorsed if item not in scopes]
 
     keys = dict.fromkeys(key for item in endorsements for key in list_revocation_keys(item))

@@ -90,16 +90,22 @@ class OlderAttempts:
             await asyncio.wait([self._start_closing(hold.latest, member) for member in members])
         hold.closed_epoch = hold.epoch
 
-    async def list_unconfirmed_since(self, time: float) -> tuple[str, ...]:
-        """Return the nodes or members that may still use a permit which was lost after `time`."""
+    def create_markers(self, revocation_key: str) -> list[Record]:
+        """Return the records that order an acknowledgment after the latest hold, if any."""
+        epoch = self._resources.hold.closed_epoch
+        key = _get_marker_key(epoch, revocation_key)
+        return [self._resources.create_record(key, None)] if epoch else []
+
+    async def list_unconfirmed_since(self, revocation_key: str) -> tuple[str, ...]:
+        """Return the nodes or members that may use a permit lost after that acknowledgment."""
         epoch = self._resources.hold.epoch
-        if time * 1000 > epoch:
+        if not epoch or not (members := self._list_unconfirmed_members(epoch)):
             return ()
-        members = self._list_unconfirmed_members(epoch)
         keys = {_get_confirmation_key(epoch, member): member for member in members}
-        confirmations = await self._resources.ledger.read(list(keys))
-        members = [member for key, member in keys.items() if key not in confirmations]
-        return (self.waiting_for or tuple(members)) if members else ()
+        marker_key = _get_marker_key(epoch, revocation_key)
+        stored = await self._resources.ledger.read([marker_key, *keys])
+        members = [member for key, member in keys.items() if key not in stored]
+        return () if marker_key in stored or not members else self.waiting_for or tuple(members)
 
     async def announce_hold(self, member: str | None = None) -> None:
         """Wait briefly until `member`, by default every member, names the hold in its contracts."""
@@ -220,6 +226,10 @@ class OlderAttempts:
         verify_key, hold_id = decode(record.value, tuple[bytes, HoldId])
         holds = self._resources.hold.peer_holds
         holds[verify_key] = max(hold_id, holds.get(verify_key, hold_id))
+
+
+def _get_marker_key(epoch: int, revocation_key: str) -> str:
+    return f"acknowledged_after_hold/{epoch}/{revocation_key}"
 
 
 def _get_confirmation_key(epoch: int, member: str) -> str:

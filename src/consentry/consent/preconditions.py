@@ -29,6 +29,7 @@ from consentry.model.errors import ConsentryError, PermissionDeniedError, Unavai
 from consentry.model.plan import Fragment, Plan
 from consentry.model.records import PermitSet, ReleaseClosure, ReleaseRecord
 from consentry.model.tasks import gather_or_cancel, wait_for_first
+from consentry.protocol.issuing import check_members
 from consentry.protocol.releasing import PreconditionContent, authenticate_permits
 from consentry.runtime.cache import LruCache
 from consentry.transport.interface import Peer
@@ -122,6 +123,7 @@ class Preconditions:
     async def _evaluate_attempt(self, peer: Peer, permit_set: PermitSet) -> _Evaluation:
         resources, attempt = self._resources, permit_set.attempt
         contract = (await self._contracts.get_contract(attempt.contract_id)).contract
+        check_members(resources.member, resources.environment.roster, contract.approvers)
         permits = authenticate_permits(resources.signer, permit_set, contract.approvers)
         plan = await self._contracts.plans.get_plan(attempt.contract_id, contract)
         content = PreconditionContent(attempt.contract_id, contract, plan)

@@ -285,7 +285,7 @@ class Revocations:
         closer = self._resume(record).closer if is_revocation and closure is None else None
         waiting_for, reasons = self._describe_wait(closer)
         # A restore may have lost a later reinstatement, and the permits that followed it.
-        if closure and (peers := await self._older_attempts.list_unconfirmed_since(closure.time)):
+        if closure and (peers := await self._older_attempts.list_unconfirmed_since(record.key)):
             closure, waiting_for, reasons = None, peers, (self._describe_restore_wait(peers),)
         return RevocationStatus(
             scope=value.target.scope,
@@ -369,6 +369,7 @@ class Revocations:
         await witness
         index_record = resources.create_record(f"index/{record.key}", value, topic=_SCOPE_TOPIC)
         records += [index_record, self._create_record(CLOSED_PREFIX + record.key, value)]
+        records += self._older_attempts.create_markers(record.key)
         records.append(self._holdings.create_pending_deletion(value.target))
         with ledger.expedite_operations():
             await retry_while_unavailable(random, lambda: ledger.append(records))

@@ -2,7 +2,7 @@
 
 import logging
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import nullcontext
 from functools import partial
 
@@ -235,7 +235,11 @@ class Jobs:
         )
         output = await execution.workspace.compute(job)
         reservation.release()
-        self._check_retention(reuse)  # The job may have waited for a worker.
+        try:
+            self._check_retention(reuse)  # The job may have waited for a worker.
+        except StepUnavailableError:
+            self._start_cleanup(partial(self._resources.blobs.delete, output.result))
+            raise
         enter_phase("store")
         pieces = {**pieces, **{name: (piece,) for name, piece in output.steps.items()}}
         return await self._store_output(execution, reuse, job, output, pieces)
@@ -297,12 +301,13 @@ class Jobs:
                     ]
                 )
             except UnavailableError:
-                discard = partial(self._discard_result, result)
-                resources.tasks.start(
-                    retry_while_unavailable(resources.environment.random, discard)
-                )
+                self._start_cleanup(partial(self._discard_result, result))
                 raise
         return reference
+
+    def _start_cleanup(self, cleanup: Callable[[], Awaitable[None]]) -> None:
+        resources = self._resources
+        resources.tasks.start(retry_while_unavailable(resources.environment.random, cleanup))
 
     async def _discard_result(self, result: StoredResult) -> None:
         """Delete a result that no driver has received, and that no run can therefore commit."""

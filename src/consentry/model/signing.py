@@ -38,14 +38,14 @@ class Signer:
     """Signs for the local member and verifies signatures against the roster."""
 
     def __init__(self, member: str, private_key: bytes, roster: Roster) -> None:
-        self.member = member
+        self._member = member
         self._key = SigningKey(private_key)
-        self.roster = roster
+        self._roster = roster
 
     def sign(self, document: msgspec.Struct) -> Signed:
         payload = encode(document)
         signature = self._key.sign(_build_message(type(document), payload)).signature
-        return Signed(self.member, payload, signature)
+        return Signed(self._member, payload, signature)
 
     def derive_key(self, context: bytes) -> bytes:
         """Return 32 secret bytes that are equal on all nodes of the member."""
@@ -54,7 +54,7 @@ class Signer:
 
     def verify(self, signed: Signed, document_type: type[DocumentT]) -> DocumentT:
         """Return the document, or raise `PermissionDeniedError` for an invalid signature."""
-        return verify_signature(signed, document_type, self.roster)
+        return verify_signature(signed, document_type, self._roster)
 
 
 def decode_document(signed: Signed, document_type: type[DocumentT]) -> DocumentT:

@@ -28,6 +28,7 @@ from consentry.owner.request_keys import RequestKeys
 from consentry.owner.scans import add_bucket_hash, create_release_scan
 from consentry.owner.stripes import estimate_inputs
 from consentry.protocol.containment import find_key_flow
+from consentry.protocol.issuing import check_members
 from consentry.protocol.releasing import FragmentContent, authenticate_permits
 from consentry.transport.dispatch import DECODE_ERRORS
 from consentry.transport.interface import Peer
@@ -71,6 +72,7 @@ class FragmentSender:
             permit_set = decode(encoded_permits, PermitSet)
             attempt = permit_set.attempt
             contract = (await self._contracts.get_contract(attempt.contract_id)).contract
+            check_members(resources.member, resources.environment.roster, contract.approvers)
             permits = authenticate_permits(resources.signer, permit_set, contract.approvers)
         except DECODE_ERRORS as error:
             raise InvalidRequestError(f"malformed release request: {error}") from None

@@ -153,7 +153,6 @@ def authenticate_permits(
     signer: Signer, permit_set: PermitSet, approvers: Sequence[str]
 ) -> dict[str, Permit]:
     """P1: return the permits of `approvers`, or raise `PermissionDeniedError` for a forged one."""
-    check_members(signer.member, signer.roster, approvers)
     signed_permits = {signed.member: signed for signed in permit_set.permits}
     return {
         member: signer.verify(signed_permits[member], Permit)

@@ -11,6 +11,7 @@ from consentry.consent.attempts import Attempts, HeldAttempt, MemberUnavailableE
 from consentry.consent.messages import CheckMajority, CheckReceipts, EndDelivery
 from consentry.consent.resources import Resources
 from consentry.escrow.messages import DeliveryClosedError, OpenDelivery, ReadDelivery, ResultChunk
+from consentry.escrow.waits import get_wait_reason
 from consentry.ledger.interface import Record
 from consentry.model.consent import DeliveryEnd
 from consentry.model.contract import is_recipient
@@ -29,7 +30,7 @@ from consentry.model.runs import ResultReference, get_requester
 from consentry.model.tasks import Backoff, gather_or_cancel, wait_for_first
 from consentry.model.views import RunStatus
 from consentry.runs.coordination import Coordinator, create_not_recipient_error
-from consentry.runs.refusals import record_refusal
+from consentry.runs.refusals import check_contract_end, record_refusal
 from consentry.transport.hedging import call_from_node, hedge, rank_from_node
 from consentry.transport.interface import Peer, Request
 
@@ -366,6 +367,8 @@ class Deliveries:
             fetch.close()
             if isinstance(error, RefusedError) and error.reason is RefusalReason.POLICY_VIOLATION:
                 record_refusal(resources, status, error.to_info())
+            if isinstance(error, UnavailableError) and get_wait_reason(error) == "roster":
+                await check_contract_end(resources, report)  # A removed member may never return.
             raise
         return fetch
 

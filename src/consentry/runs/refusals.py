@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from consentry.consent.resources import Resources
 from consentry.consent.validity import DeliveryPreview, PreviewDeliveries
 from consentry.model.encoding import decode
-from consentry.model.errors import ErrorInfo, RefusalReason, RefusedError
+from consentry.model.errors import ConsentryError, ErrorInfo, RefusalReason, RefusedError
 from consentry.model.runs import ResultReference
 from consentry.model.views import RunStatus
 from consentry.protocol.releasing import check_result_conditions
@@ -51,8 +51,20 @@ async def add_later_refusals(resources: Resources, reports: Sequence[RunReport])
     ]
 
 
+async def check_contract_end(resources: Resources, report: RunReport) -> None:
+    """Raise `RefusedError` if an approver reports the expiry or a final revocation of a result."""
+    (status,) = await add_later_refusals(resources, [report])
+    if (refusal := status.fetch_refusal) is None:
+        return
+    is_recorded = resources.ledger.get_local(_get_refusal_key(status)) is not None
+    if refusal.reason is RefusalReason.EXPIRED or (
+        refusal.reason is RefusalReason.REVOKED and is_recorded
+    ):
+        raise ConsentryError.from_info(refusal)
+
+
 def record_refusal(resources: Resources, status: RunStatus, refusal: ErrorInfo) -> None:
-    """Keep a final refusal for later statuses. A fetch never reads it."""
+    """Keep a final refusal for later statuses. No delivery depends on its absence."""
     resources.ledger.publish([resources.create_record(_get_refusal_key(status), refusal)])
 
 

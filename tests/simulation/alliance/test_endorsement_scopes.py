@@ -14,9 +14,7 @@ from tests.simulation.alliance.test_conditions import (
     call_service,
     submit_draft,
 )
-from tests.simulation.alliance.test_coverage import get_machine, revoke_scope
 from tests.simulation.alliance.test_late_requests import SECOND_OFFICER
-from tests.simulation.alliance.users import OFFICER
 from tests.simulation.alliance.workload import ESCROW, OWNERS
 from tests.simulation.mutation import Edit, apply_mutation
 from tests.simulation.runner import run_simulation
@@ -45,15 +43,24 @@ def give_second_approval(world, contract_id):
     return call_service(world, OWNER, lambda s: s.reviews.approve(SECOND_OFFICER, contract_id))
 
 
-async def trust_reinstated_escrow():
+async def revoke_and_reinstate(workload):
+    officer = workload.officers[OWNER]
+    await officer.reinstate(ESCROW_SCOPE, await officer.revoke(ESCROW_SCOPE))
+
+
+async def trust_reinstated_escrow(is_revoked_later):
     async with start_workload(0) as workload:
         world = workload.world
-        await revoke_scope(get_machine(workload, OWNER), ESCROW_SCOPE)
-        await call_service(world, OWNER, lambda s: s.revocations.reinstate(OFFICER, ESCROW_SCOPE))
+        if not is_revoked_later:
+            await revoke_and_reinstate(workload)
         await trust_escrows(world, 1, [ESCROW])
         contract_id = await give_first_approval(workload)
         await trust_escrows(world, 2, ESCROWS)
+        if is_revoked_later:
+            await revoke_and_reinstate(workload)
         info = await give_second_approval(world, contract_id)
+        assert (info.state != "approved", info.decided_by) == (True, (SECOND_OFFICER.name,))
+        info = await approve_contract(world, OWNER, contract_id, None)
         assert (info.state, info.conditions) == ("approved", LIMIT)
 
 
@@ -72,11 +79,22 @@ async def distrust_escrow(*, is_revoked):
         assert (info.state, info.conditions) == ("approved", LIMIT)
 
 
-def test_trusting_a_reinstated_escrow_keeps_the_first_approval():
-    run_simulation(trust_reinstated_escrow())
-    edit = Edit("protocol.approving:is_endorsement_current", "scope, item.generation)", "scope, 0)")
+@pytest.mark.parametrize(
+    ("is_revoked_later", "edit"),
+    [
+        (
+            False,
+            Edit(
+                "protocol.approving:is_endorsement_current", "scope, item.generation)", "scope, 0)"
+            ),
+        ),
+        (True, Edit("consent.endorsements:list_endorsers", "not in named", "in ()")),
+    ],
+)
+def test_reinstated_escrow_keeps_only_the_conditions_of_a_first_approval(is_revoked_later, edit):
+    run_simulation(trust_reinstated_escrow(is_revoked_later))
     with apply_mutation([edit]), pytest.raises(AssertionError):
-        run_simulation(trust_reinstated_escrow())
+        run_simulation(trust_reinstated_escrow(is_revoked_later))
 
 
 def test_distrusting_an_escrow_keeps_the_first_approval():

@@ -59,7 +59,8 @@ def test_clock_that_is_ahead_closes_no_pending_review():
     run_simulation(run_scenario())
 
 
-def test_restored_revocation_is_not_acknowledged_while_a_forgotten_permit_is_open():
+@pytest.mark.parametrize("clock_seconds", [0, -600])
+def test_restored_revocation_is_not_acknowledged_while_a_forgotten_permit_is_open(clock_seconds):
     async def run_scenario():
         async with start_workload(0, [OWNER]) as workload:
             await workload.officers[OWNER].revoke(SCOPE)
@@ -69,6 +70,8 @@ def test_restored_revocation_is_not_acknowledged_while_a_forgotten_permit_is_ope
             await open_fetch(workload, await workload.run_analysis(workload.create_draft(), 0))
             gateway = get_machine(workload, REQUESTER)
             gateway.pause()
+            for machine in snapshot:
+                machine.jump_clock(clock_seconds)
             await force_recovery(snapshot)
             await asyncio.sleep(60)
             statuses = await list_revocations(workload.world.list_machines(OWNER)[1])
@@ -81,7 +84,9 @@ def test_restored_revocation_is_not_acknowledged_while_a_forgotten_permit_is_ope
 
     run_simulation(run_scenario())
     edit = Edit(
-        "consent.older_attempts:OlderAttempts.list_unconfirmed_since", "time * 1000 > epoch", "True"
+        "consent.older_attempts:OlderAttempts.list_unconfirmed_since",
+        "marker_key in stored",
+        "True",
     )
     with apply_mutation([edit]), pytest.raises(AssertionError):
         run_simulation(run_scenario())

@@ -9,9 +9,15 @@ import pytest
 from consentry.consent.open_permits import PERMIT_GROUP
 from consentry.escrow.messages import ProbeEscrow
 from consentry.ledger.requests import RecordedOutcome
-from consentry.model.errors import ConflictError, UnavailableError
+from consentry.model.errors import (
+    ConflictError,
+    ConsentryError,
+    RefusalReason,
+    RefusedError,
+    UnavailableError,
+)
 from consentry.model.membership import RosterChange, RosterEntry, compute_member_fingerprint
-from tests.simulation.alliance.scenarios import delay_requests, start_workload
+from tests.simulation.alliance.scenarios import SCOPE, delay_requests, start_workload
 from tests.simulation.alliance.test_coverage import ADMIN, get_machine, open_fetch, remove_members
 from tests.simulation.alliance.test_delegation import submit_draft
 from tests.simulation.alliance.test_escrow_work import slow_computations
@@ -115,9 +121,7 @@ def test_run_uses_the_escrow_that_remains_in_the_roster():
     run_simulation(run_scenario())
 
 
-@pytest.mark.parametrize(
-    ("member", "name"), [(REQUESTER, ESCROW), (REQUESTER, OWNER), (ESCROW, OWNER)]
-)
+@pytest.mark.parametrize(("member", "name"), [(REQUESTER, ESCROW), (REQUESTER, OWNER)])
 def test_fetch_is_retryable_while_a_roster_lacks_a_member(member, name):
     async def run_scenario():
         async with start_workload(0) as workload:
@@ -127,6 +131,37 @@ def test_fetch_is_retryable_while_a_roster_lacks_a_member(member, name):
             with pytest.raises(UnavailableError, match="not in the roster"):
                 await open_fetch(workload, analyst)
             await add_member(machine, name)
+            assert await analyst.fetch_result(REQUESTER)
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("reason", [RefusalReason.EXPIRED, RefusalReason.REVOKED])
+def test_fetch_from_a_removed_escrow_ends_with_the_contract(reason):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            analyst = await workload.run_analysis(workload.create_draft(valid_for="60s"), 0)
+            await remove_members(get_machine(workload, REQUESTER), ESCROW)
+            is_revoked = reason is RefusalReason.REVOKED
+            await (workload.officers[OWNER].revoke(SCOPE) if is_revoked else asyncio.sleep(70))
+            await asyncio.gather(open_fetch(workload, analyst), return_exceptions=True)
+            with pytest.raises(RefusedError) as exception_info:
+                await open_fetch(workload, analyst)
+            assert exception_info.value.reason is reason
+
+    run_simulation(run_scenario())
+
+
+def test_fetch_takes_one_permit_while_the_roster_of_the_escrow_lacks_an_owner():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            analyst = await workload.run_analysis(workload.create_draft(), 0)
+            await asyncio.sleep(1)
+            await remove_members(escrow := get_machine(workload, ESCROW), OWNER)
+            with pytest.raises(ConsentryError, match="not in the roster"):
+                await open_fetch(workload, analyst)
+            assert len(get_machine(workload, OWNER).ledger.list_open_local(PERMIT_GROUP)) == 1
+            await add_member(escrow, OWNER)
             assert await analyst.fetch_result(REQUESTER)
 
     run_simulation(run_scenario())

@@ -8,6 +8,7 @@ from consentry.escrow.admission import Reservation
 from consentry.model.contract import ReuseDraft
 from tests.simulation.alliance.engine import FakeWorkspace
 from tests.simulation.alliance.scenarios import start_workload
+from tests.simulation.alliance.storage import FakeStorage
 from tests.simulation.alliance.workload import ESCROW
 from tests.simulation.mutation import Edit, apply_mutation
 from tests.simulation.runner import run_simulation
@@ -49,3 +50,23 @@ def test_queued_run_recomputes_a_step_that_expires(queue_class, method_name, has
     edit = Edit("escrow.objects:check_retention", "step.expires_at <= now", "False")
     with apply_mutation([edit]):
         assert run_scenario(RETENTION_SECONDS + 5)
+
+
+def test_result_from_an_expired_step_is_deleted(monkeypatch):
+    compute, delete, results, deleted_blobs = FakeWorkspace.compute, FakeStorage.delete, [], []
+
+    async def record_result(workspace, job):
+        output = await compute(workspace, job)
+        if job.saved_steps:
+            results.append(output.result)
+        return output
+
+    async def record_deletion(storage, blob):
+        await delete(storage, blob)
+        deleted_blobs.append(blob)
+
+    monkeypatch.setattr(FakeWorkspace, "compute", record_result)
+    monkeypatch.setattr(FakeStorage, "delete", record_deletion)
+    run_simulation(is_step_reused(FakeWorkspace, "compute", False, RETENTION_SECONDS + 5))
+    assert results
+    assert all(blob in deleted_blobs for blob in results)
