@@ -6,7 +6,8 @@
 - **Fix:** The node stores an intent before that check, and commits it afterwards. The revocation aborts or completes each open
   intent of its token before it returns (`ledger/intents.py`).
 - **Cost:** Two more ledger rounds and three more records per write of an officer or admin, including a revocation. One round and
-  two records per submission.
+  two records per submission. A revocation or sign-out needs a majority again after its 2 s wait, and otherwise fails with
+  `unavailable`, although the token is revoked.
 - **Test:** `tests/simulation/alliance/test_token_revocation.py`,
   `tests/unit/api/test_http.py::test_revocation_completes_the_write_that_a_stalled_node_has_authorized`. Pausing a real node
   under 16 writers missed the window in three of three tries without the fix, so that test was not kept.
