@@ -141,6 +141,7 @@ class ApprovalCollector:
         self._router.report_answer(approver, is_rule_approval=is_rule_approval)
         if signed is None:
             return
+        check_members(self._resources.member, self._resources.environment.roster, [approver])
         approval = self._resources.signer.verify(signed, Approval)
         if (
             signed.member != approver

@@ -6,9 +6,11 @@ from unittest import mock
 
 import pytest
 
+from consentry.consent.messages import RequestApproval
 from consentry.consent.open_permits import PERMIT_GROUP
 from consentry.escrow.messages import ProbeEscrow
 from consentry.ledger.requests import RecordedOutcome
+from consentry.model.contract import ReuseDraft
 from consentry.model.errors import (
     ConflictError,
     ConsentryError,
@@ -102,6 +104,24 @@ def test_run_waits_while_the_roster_of_the_requester_lacks_the_escrow(monkeypatc
                 wait_reasons.append(analyst.status.wait_reasons)
             assert {ESCROW: "roster"} in wait_reasons
             await assert_run_waits_for_addition(workload, analyst, gateway, ESCROW)
+
+    run_simulation(run_scenario())
+
+
+def test_run_waits_if_an_approver_is_removed_while_its_approval_is_in_flight():
+    def delay_approval(source, destination, request, is_reply):
+        is_approval = is_reply and isinstance(request, RequestApproval)
+        return 2.0 * (is_approval and OWNER in (source.member, destination.member))
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            gateway, analyst = get_machine(workload, REQUESTER), Analyst(workload.world, REQUESTER)
+            workload.world.network.get_extra_delay = delay_approval
+            # The driver of a saving run requests the approvals itself.
+            await analyst.submit(workload.create_draft(reuse=ReuseDraft(("joined",))))
+            await asyncio.sleep(1)
+            await remove_members(gateway, OWNER)
+            await assert_run_waits_for_addition(workload, analyst, gateway, OWNER)
 
     run_simulation(run_scenario())
 
