@@ -57,6 +57,12 @@ def is_intact_record(record: Record, checksum: int) -> bool:
     return isinstance(record.value, bytes) and compute_checksum(record) == checksum
 
 
+def is_intact_row(row: Sequence[Any]) -> bool:
+    """Verify a row that consists of `HEADER_COLUMNS` and the value."""
+    record = Record(row[1], row[-1], row[3])
+    return is_intact_header(row) and is_intact_record(record, row[2] & RECORD_CHECKSUM_MASK)
+
+
 def store_state_checksum(connection: sqlite3.Connection) -> None:
     connection.execute("UPDATE redo_log SET checksum = ?", (_compute_state_checksum(connection),))
 
@@ -76,6 +82,7 @@ def add_missing_checksums(connection: sqlite3.Connection) -> None:
     """Finish the migration to schema version 5, in steps that need little free space."""
     if connection.execute("SELECT checksum FROM redo_log").fetchone() != (None,):
         return
+    _verify_structure(connection)  # The new checksums must not cover corrupt columns.
 
     def migrate_checksum(locator: bytes, *row: Any) -> Any:
         return compute_stored_checksum(row) if locator == compute_locator(row[1]) else row[2]
@@ -99,17 +106,20 @@ def verify_database(connection: sqlite3.Connection) -> str | None:
 
     Raises `sqlite3.DatabaseError` for any other damage, which a query might not notice.
     """
-    (result,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
-    if result != "ok":
-        raise sqlite3.DatabaseError(describe_corruption(result))
+    _verify_structure(connection)
     verify_state_checksum(connection)
     return next(map(describe_corrupt_row, _iter_corrupt_sequences(connection)), None)
 
 
+def _verify_structure(connection: sqlite3.Connection) -> None:
+    (result,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
+    if result != "ok":
+        raise sqlite3.DatabaseError(describe_corruption(result))
+
+
 def _iter_corrupt_sequences(connection: sqlite3.Connection) -> Iterator[int]:
     for row in connection.execute(f"SELECT {HEADER_COLUMNS}, value FROM records"):
-        record = Record(row[1], row[-1], row[3])
-        if not (is_intact_header(row) and is_intact_record(record, row[2] & RECORD_CHECKSUM_MASK)):
+        if not is_intact_row(row):
             yield row[0]
 
 

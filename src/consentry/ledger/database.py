@@ -21,6 +21,7 @@ from consentry.ledger.checksums import (
     delete_dangling_open_rows,
     verify_database,
 )
+from consentry.ledger.rebuilding import rebuild_database
 from consentry.ledger.redo_log import FILE_COUNT, FRAME_ID_LIMIT, Checkpoint, RedoLog
 from consentry.ledger.schema import (
     REPLICA_ROW_KEY,
@@ -115,7 +116,7 @@ class FileDatabase:
 
     checkpoint_bytes = 1 << 20
 
-    def __init__(self, path: Path, node_count: int) -> None:
+    def __init__(self, path: Path, node_count: int, *, rebuilds_if_corrupt: bool = False) -> None:
         self.is_only_replica = node_count == 1
         with ExitStack() as stack:
             # Its statements differ in their row counts, so they are not cached.
@@ -131,7 +132,13 @@ class FileDatabase:
             )
             prepare_schema(self._writer, node_count, secrets.randbelow(FRAME_ID_LIMIT))
             self._writer.execute(f"PRAGMA busy_timeout = {_BUSY_TIMEOUT_MILLISECONDS_MAX}")
-            self.corruption = verify_database(self._writer)
+            try:
+                self.corruption = verify_database(self._writer)
+            except sqlite3.DatabaseError as error:
+                if not rebuilds_if_corrupt:
+                    raise
+                rebuild_database(self._writer, node_count, Path(f"{path}.rebuilt"))
+                self.corruption = str(error)
             if self.corruption is not None:
                 _logger.error("%s", self.corruption)
             delete_dangling_open_rows(self._writer)
@@ -286,10 +293,15 @@ def _rewrite_file(path: Path) -> None:
         os.fsync(file.fileno())
 
 
-def open_database(path: Path, node_count: int) -> FileDatabase:
-    """Open the replica at `path`. A missing file becomes a blank replica."""
+def open_database(
+    path: Path, node_count: int, *, rebuilds_if_corrupt: bool = False
+) -> FileDatabase:
+    """Open the replica at `path`. A missing file becomes a blank replica.
+
+    `rebuilds_if_corrupt` may drop records, so the caller must mark the replica as restored.
+    """
     try:
-        return FileDatabase(path, node_count)
+        return FileDatabase(path, node_count, rebuilds_if_corrupt=rebuilds_if_corrupt)
     except (sqlite3.Error, OSError) as error:
         raise UnavailableError(f"cannot open the ledger {path}: {error}") from error
 

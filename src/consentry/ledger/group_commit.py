@@ -41,7 +41,6 @@ class GroupCommit:
     def __init__(self, database: Database, release_memory: Callable[[], None]) -> None:
         self._database = database
         self._release_memory = release_memory
-        self.is_only_replica = database.is_only_replica
         self._connection = database.connection
         self._connection.create_function("is_intact_header", -1, lambda *row: is_intact_header(row))
         self._loop = asyncio.get_running_loop()
@@ -90,10 +89,13 @@ class GroupCommit:
             raise UnavailableError(f"ledger storage failed: {error}") from error
 
     def read_indexed(self, statement: str, parameters: Sequence[object]) -> list[Any]:
-        """Like `read`, and compare with the copy of the index that follows `INDEXED BY`, if any."""
-        if "INDEXED BY " not in statement:
-            return self.read(statement, parameters)
+        """Like `read`, and compare with the copy of the index that `statement` names, if any."""
         copy_statement = statement.replace("INDEXED BY ", f"INDEXED BY {INDEX_COPY_PREFIX}")
+        copy_statement = copy_statement.replace(
+            "records NOT INDEXED", f"records INDEXED BY {INDEX_COPY_PREFIX}records"
+        )
+        if copy_statement == statement:
+            return self.read(statement, parameters)
         self.read("BEGIN")  # A checkpoint may commit between the two statements.
         with self._connection:
             rows = self.read(statement, parameters)

@@ -260,7 +260,9 @@ class RecordIndex:
 
     def list_open_rows(self) -> list[Entry]:
         """Return the open entries of all groups."""
-        rows = self._read("SELECT DISTINCT group_name FROM open_records")
+        rows = self._commits.read_indexed(
+            f"SELECT DISTINCT group_name FROM open_records INDEXED BY {OPEN_RECORDS_INDEX}", ()
+        )
         groups = {row[0] for row in [*rows, *self._commits.pending_rows[Table.OPEN_RECORDS]]}
         return [entry for group in sorted(groups) for entry in self.find_open_entries(group)]
 
@@ -280,7 +282,7 @@ class RecordIndex:
 
     def find_topic_rows(self, query: ListTopic) -> list[Entry]:
         """Like `find_topic_entries`, without the archive."""
-        statement, parameters = _create_topic_statement(query, self._commits.is_only_replica)
+        statement, parameters = _create_topic_statement(query)
         pending_rows = self._pending_rows
         limit = query.limit
         while True:  # Pending rows replace stored ones, which must not shorten the page.
@@ -305,7 +307,8 @@ class RecordIndex:
         The entry of a corrupt row serves only to compare its key and checksum with an intact copy.
         """
         rows = self._read_rows(
-            f"SELECT {HEADER_COLUMNS} FROM records WHERE sequence > ? ORDER BY sequence LIMIT ?",
+            f"SELECT {HEADER_COLUMNS} FROM records NOT INDEXED"
+            " WHERE sequence > ? ORDER BY sequence LIMIT ?",
             (start_sequence, limit),
             includes_corrupt_rows,
         )
@@ -330,7 +333,7 @@ class RecordIndex:
         return Record(entry.key, row[-1], entry.time, entry.group, row[-3], row[-2])
 
 
-def _create_topic_statement(query: ListTopic, is_only_replica: bool) -> tuple[str, list[object]]:
+def _create_topic_statement(query: ListTopic) -> tuple[str, list[object]]:
     # The inequalities let SQLite use the partial indexes.
     index, condition = "records_by_topic", "topic != ''"
     parameters: list[object] = [query.topic, query.key_prefix]
@@ -345,9 +348,7 @@ def _create_topic_statement(query: ListTopic, is_only_replica: bool) -> tuple[st
     elif "/" in query.key_prefix:
         index = "records_by_kind"
         condition += f" AND {_format_equality(KIND_EXPRESSION, 'key', '?2')}"
-    # Damage must not hide a row. Any other search may reject too many rows to verify them.
-    if is_only_replica or query.subject is not None or query.key_prefix.endswith("/"):
-        row_filter += f" OR NOT is_intact_header({HEADER_COLUMNS})"
+    row_filter += f" OR NOT is_intact_header({HEADER_COLUMNS})"  # Corruption must not hide a row.
     comparison, direction = ("<", "DESC") if query.is_descending else (">", "ASC")
     if query.cursor is not None:
         condition += f" AND (time, key) {comparison} (?, ?)"

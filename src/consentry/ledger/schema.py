@@ -69,6 +69,7 @@ OPEN_RECORDS_INDEX = "sqlite_autoindex_open_records_1"  # The table itself
 # replica, so each has a copy of each index, whose name has this prefix.
 INDEX_COPY_PREFIX = "copy_of_"
 _INDEX_COPIES = {
+    "records": "records (sequence)",  # Of the table's own B-tree, which `NOT INDEXED` selects
     "records_by_locator": "records (locator)",
     "records_by_topic": "records (topic, time) WHERE topic != ''",
     "records_by_kind": f"records ({KIND_EXPRESSION.format('key')}, topic, time) WHERE topic != ''",

@@ -77,7 +77,8 @@ def copy_node_directory(source: Path, destination: Path) -> list[str]:
 
 
 def _mark_and_verify_copy(directory: Path, node_count: int) -> set[str]:
-    with closing(open_database(directory / LEDGER_FILE_NAME, node_count)) as database:
+    path = directory / LEDGER_FILE_NAME
+    with closing(open_database(path, node_count, rebuilds_if_corrupt=True)) as database:
         was_initialized = database.set_initialized(False)
         if database.corruption is not None:
             database.delete_corrupt_records()

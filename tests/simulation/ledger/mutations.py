@@ -119,6 +119,9 @@ _EDITS = {
         Edit(f"{_RECOVERY}._find_quorum", "setdefault(report.state.boot_hash,", "setdefault(0,")
     ],
     "replayed_log_not_rewritten": [Edit(f"{_COMMITS}.__init__", "database.rewrite_log()", "")],
+    "index_copies_not_compared": [
+        Edit(f"{_COMMITS}.read_indexed", "copy_statement == statement", "True")
+    ],
     "cursor_ignores_rollback": [
         Edit(
             "ledger.log:LogServer.list_log",

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 
 from consentry.ledger.interface import Record
 from consentry.ledger.messages import LedgerBatch, LedgerFetch
@@ -286,8 +287,35 @@ async def revoke_behind_failed_sync(seed):
     await scenario.finish()
 
 
+async def revoke_with_corrupt_open_records(seed):
+    """Only node 1 is in both majorities, and one copy of its `open_records` lacks the permit."""
+    scenario = await Scenario.start(seed, 3)
+    scenario.isolate(2)
+    assert await scenario.start_operation(0, scenario.history.grant_permit, "contract", 0)
+    commits = scenario.machines[1].ledger._store.commits
+    for number in itertools.count():
+        if commits.read("SELECT 1 FROM open_records WHERE group_name = 'contract'"):
+            break  # A checkpoint has stored the permit.
+        assert await scenario.start_operation(0, scenario.history.append, f"padding/{number}")
+    commits._connection.executescript(
+        """
+        PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = sql || ' WHERE 0' WHERE name LIKE 'copy_of_%open_records%';
+        PRAGMA writable_schema = RESET;
+        DELETE FROM open_records WHERE group_name = 'contract';
+        PRAGMA writable_schema = ON;
+        UPDATE sqlite_schema SET sql = replace(sql, ' WHERE 0', '');
+        PRAGMA writable_schema = RESET;
+        """
+    )
+    scenario.isolate(0)
+    for index in (1, 2):
+        await scenario.start_operation(index, scenario.history.revoke, "contract")
+
+
 # The scenario that detects each mutation, where random schedules are too slow to.
 SCENARIOS = {
+    "index_copies_not_compared": revoke_with_corrupt_open_records,
     "recovering_replica_answers": return_with_old_disk_beside_uninformed_nodes,
     "recovering_peers_count_as_active": restore_two_disks_at_once,
     "blank_majority_recovers": wipe_majority,

@@ -102,3 +102,27 @@ def test_listing_fails_if_its_only_replica_of_a_record_has_a_corrupt_index(reade
             await reader.process.create_task(reader.ledger.list_records("audits"))
 
     run_simulation(run_scenario())
+
+
+def test_corrupt_last_frame_loses_no_record_if_all_nodes_crash():
+    async def run_scenario():
+        scenario = await Scenario.start(0, 3)
+        intact, damaged, lagging = scenario.machines
+        damaged.ledger._store.commits._database.checkpoint_bytes = 1 << 20
+        scenario.isolate(2)
+        for record in RECORDS:
+            await append(intact, [record])
+        for machine in scenario.machines:
+            machine.crash()
+        corrupt_frame(damaged.disk, RECORDS[-1].key, 30)
+        scenario.isolate()
+        damaged.boot()
+        lagging.boot()
+        await asyncio.sleep(HOLD_SECONDS)
+        assert not damaged.ledger.is_active
+        assert not lagging.ledger.is_active
+        intact.boot()
+        await asyncio.sleep(HOLD_SECONDS)
+        await verify_every_majority(scenario)
+
+    run_simulation(run_scenario())

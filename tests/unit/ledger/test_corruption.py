@@ -42,11 +42,11 @@ def list_offsets(data, text):
     return offsets
 
 
-def flip_bit(path, offset):
+def flip_bit(path, offset, mask=4):
     # Closing a descriptor of the database in this process would release SQLite's lock.
     script = (
         f"import os; file = os.open({str(path)!r}, os.O_RDWR);"
-        f"os.pwrite(file, bytes([os.pread(file, 1, {offset})[0] ^ 4]), {offset})"
+        f"os.pwrite(file, bytes([os.pread(file, 1, {offset})[0] ^ {mask}]), {offset})"
     )
     subprocess.run([sys.executable, "-Sc", script], check=True)
 
@@ -131,6 +131,20 @@ def test_running_replica_omits_no_record_from_a_corrupt_topic_index(path):
 
         path.write_bytes(data)
         run_with_store(path, verify_listing)
+
+
+def test_search_by_a_partial_key_component_omits_no_corrupt_row(path):
+    async def verify_listing(store):
+        flip_bit(path, offset)
+        store.commits.read("PRAGMA shrink_memory")
+        with pytest.raises(UnavailableError, match="wrong checksum"):
+            store.index.find_topic_entries(ListTopic({}, "audits", None, "poli", None, 9, False))
+
+    with closing(sqlite3.connect(path)) as connection:
+        statement = "SELECT rootpage FROM sqlite_schema WHERE name = 'records'"
+        (page,) = connection.execute(statement).fetchone()
+    offset = path.read_bytes().index(b"policy/1", (page - 1) * 4096)
+    run_with_store(path, verify_listing)
 
 
 async def fill_wal(store):

@@ -10,7 +10,8 @@ from consentry.ledger.database import initialize_database, open_database
 from consentry.ledger.interface import Record
 from consentry.ledger.locators import compute_locator, decode_locator
 from consentry.ledger.messages import ListTopic
-from consentry.ledger.redo_log import BLOCK_BYTES
+from consentry.ledger.redo_log import BLOCK_BYTES, RedoLog, encode_frame
+from consentry.ledger.schema import Table
 from consentry.ledger.store import Store
 from consentry.model.errors import UnavailableError
 from tests.unit.ledger.test_corruption import flip_bit, list_offsets
@@ -69,11 +70,26 @@ def test_damage_to_any_block_of_the_redo_log_loses_no_write(path, tmp_path, offs
         assert run_with_store(copy_path, get_state) == (["a", "b", "c"], True)
 
 
+@pytest.mark.parametrize("corrupt_file_index", [0, 1])
+@pytest.mark.parametrize("first_file_index", [0, 1])
+def test_replay_uses_the_second_copy_of_a_first_frame(path, first_file_index, corrupt_file_index):
+    with closing(open_database(path, 1)) as database:
+        frame_id, files = database.read_log().frame_id, [bytearray(), bytearray()]
+        for key, file_index in (("a", first_file_index), ("b", 1 - first_file_index)):
+            frame, frame_id = encode_frame(frame_id, [(Table.REGISTERS, key, None)])
+            files[file_index] += frame * 2
+        files[corrupt_file_index][0] ^= 4
+        log = RedoLog(database.connection, files)
+    assert (list(log.pending_rows[Table.REGISTERS]), log.frame_id) == (["a", "b"], frame_id)
+
+
 QUERIES = {
     "topic": lambda index: index.find_topic_entries(create_query(None, "")),
     "kind": lambda index: index.find_topic_entries(create_query(None, "policy/")),
     "subject": lambda index: index.find_topic_entries(create_query("contracts", "")),
     "group": lambda index: index.find_open_entries("permits"),
+    "all_groups": lambda index: index.list_open_rows(),
+    "log": lambda index: index.list_log(0, 9),
     "key": lambda index: index.find_entries([record.key for record in RECORDS]),
 }
 
@@ -104,6 +120,35 @@ def test_running_replica_omits_no_record_from_a_corrupt_index(path, name):
 
         path.write_bytes(data)
         run_with_store(path, verify_query)
+
+
+def test_index_that_lacks_its_last_entries_yields_no_earlier_record(path):
+    async def verify_last_record(store):
+        statement = "SELECT rootpage FROM sqlite_schema WHERE name = 'records_by_locator'"
+        ((page,),) = store.commits.read(statement)
+        flip_bit(path, (page - 1) * 4096 + CELL_COUNT_OFFSET)
+        store.commits.read("PRAGMA shrink_memory")
+        with pytest.raises(UnavailableError, match="differs from its copy"):
+            store.get_last_record("policy/")
+
+    run_with_store(path, write_records)
+    run_with_store(path, verify_last_record)
+
+
+def test_group_name_of_a_corrupt_type_is_reported_as_corruption(path):
+    async def verify_open_rows(store):
+        ((page,),) = store.commits.read(
+            "SELECT rootpage FROM sqlite_schema WHERE name = 'open_records'"
+        )
+        # The serial type of the first column changes from TEXT to BLOB.
+        flip_bit(path, data.rindex(b"permits", (page - 1) * 4096, page * 4096) - 2, mask=1)
+        store.commits.read("PRAGMA shrink_memory")
+        with pytest.raises(UnavailableError, match="differs from its copy"):
+            store.index.list_open_rows()
+
+    run_with_store(path, write_records)
+    data = path.read_bytes()
+    run_with_store(path, verify_open_rows)
 
 
 def test_gap_in_an_intact_database_is_no_corruption(path):

@@ -107,11 +107,11 @@ def test_backup_of_a_corrupt_record_fails(directory, tmp_path):
         assert database.corruption is None  # So peers can copy its other records.
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup rebuilds no index")
 def test_backup_keeps_the_other_records_if_an_indexed_column_is_corrupt(directory, tmp_path):
     path = directory / "ledger.db"
     path.write_bytes(path.read_bytes().replace(b"policy/1the policy", b"policy/3the policy"))
-    run_node_command("backup", directory, tmp_path / "backup")
+    result = run_node_command("backup", directory, tmp_path / "backup")
+    assert (result.exit_code, "ledger.db" in result.output) == (1, True), result.output
     assert run_node_command("restore", tmp_path / "backup", tmp_path / "restored").exit_code == 0
 
 
