@@ -218,3 +218,36 @@ def test_function_is_stopped_past_its_thread_limit(run_scenario):
     async def _(escrow, owner):
         with pytest.raises(RefusedError, match="limit of 512 threads"):
             await run_function(escrow, owner, body)
+
+
+def test_idle_duckdb_threads_do_not_exhaust_the_memory_limit(run_scenario):
+    body = """
+        import duckdb
+        rows = context.read()
+        connections = [duckdb, *(duckdb.connect() for _ in range(3))]
+        connections.append(duckdb.connect(config={"threads": 8}))
+        sql = "SELECT sum(id), current_setting('threads') FROM rows"
+        results = [item.from_arrow(rows).query("rows", sql).fetchall()[0] for item in connections]
+        bytes(1 << 30)  # Half of the memory limit is still available
+        return [{"total": total, "thread_count": count} for total, count in results]
+        """
+
+    @run_scenario()
+    async def _(escrow, owner):
+        result = await run_function(escrow, owner, body)
+        assert result == {"total": [45] * 5, "thread_count": [2, 2, 2, 2, 8]}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/polars_query_fails_in_function.md"
+)
+def test_function_runs_a_polars_query(run_scenario):
+    body = "import polars\nreturn polars.from_arrow(context.read()).group_by('key').len()"
+
+    @run_scenario()
+    async def _(escrow, owner):
+        try:
+            result = await run_function(escrow, owner, body)
+        except RefusedError as error:
+            raise AssertionError(f"the run was refused: {error}") from error
+        assert result["len"] == [5, 5]

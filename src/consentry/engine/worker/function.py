@@ -2,6 +2,7 @@
 
 import io
 import mmap
+import os
 import resource
 import sys
 import threading
@@ -30,6 +31,7 @@ from consentry.model.parameters import get_python_value
 from consentry.model.plan import RESULT_QUERY, Parameter
 
 _MODULE_NAME = "contract_module"
+_LIBRARY_THREAD_COUNT = 2
 
 _function: Callable[[Any], object]
 
@@ -54,7 +56,10 @@ class _Context:
 
 
 def prepare(memory_bytes: int, private_paths: list[str]) -> None:
-    pyarrow.set_cpu_count(2)
+    # Thread stacks count against `memory_bytes`, and a DuckDB instance starts 5 threads per core.
+    # SLURM_CPUS_ON_NODE overrides the core count for every instance that the function opens.
+    os.environ["SLURM_CPUS_ON_NODE"] = str(_LIBRARY_THREAD_COUNT)
+    pyarrow.set_cpu_count(_LIBRARY_THREAD_COUNT)
     sandbox.limit_memory(memory_bytes)
     resource.setrlimit(resource.RLIMIT_FSIZE, (memory_bytes, memory_bytes))
     sandbox.enter_sandbox(None, private_paths)
