@@ -1,7 +1,6 @@
 """Converts the forms in which users pass contracts and policies to request bodies."""
 
 import os
-import re
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -18,17 +17,13 @@ from consentry.model.errors import (
     InvalidPolicyError,
     InvalidRequestError,
 )
+from consentry.model.policy_version_line import find_base_version
 from consentry.model.repetition import format_compact_draft
 
 Contract = ContractDraft
 
 # A string is YAML or JSON text if it has several lines or starts with "{", and a path otherwise.
 Document = Mapping[str, Any] | str | os.PathLike[str]
-
-# The line that `consentry policy show` writes, among the comments at the top of a file
-_BASE_VERSION_PATTERN = re.compile(
-    rb"(?:\xef\xbb\xbf)?(?>[ \t\r]*(?:#.*|---.*)?\n)*?# Version (\d{1,18})(?:, applied by|\s*?\n)"
-)
 
 
 def _is_path(document: object) -> bool:
@@ -77,14 +72,14 @@ def check_policy_base(content: bytes, current: PolicyInfo) -> None:
     """
     from consentry.policy.document import parse_policy
 
-    match = _BASE_VERSION_PATTERN.match(content)
+    version = find_base_version(content.decode(errors="replace"))
     if (
-        match
-        and int(match[1]) < current.version
+        version is not None
+        and version < current.version
         and msgspec.json.decode(msgspec.json.encode(parse_policy(content))) != current.policy
     ):
         raise ConflictError(
-            f"the file is based on version {int(match[1])}, but {current.user} has since applied "
+            f"the file is based on version {version}, but {current.user} has since applied "
             f"version {current.version}. Merge your change into the current version, or remove "
             "the file's `# Version` line to replace it"
         )

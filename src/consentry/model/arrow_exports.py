@@ -61,6 +61,8 @@ def find_relation_problems(table: pyarrow.Table, sql_types: list[Any]) -> dict[i
     """`table` is the export of a DuckDB relation, whose columns had `sql_types`."""
     problems = {}
     for index, (column, sql_type) in enumerate(zip(table.columns, sql_types, strict=True)):
+        if column.null_count == len(column):
+            continue
         arrays = [array for chunk in column.chunks for array in _iter_all_arrays(chunk)]
         # With `arrow_lossless_conversion`, DuckDB exports these as opaque types.
         opaque_names = {getattr(array.type, "type_name", "") for array in arrays}

@@ -63,7 +63,12 @@ def list_zone_conversions(
     """Return the conversions in the expression `sql` over `relation`."""
 
     def is_conversion(node: dict[str, Any]) -> bool:
-        return node.get("function_name", "").lower() == "timezone" and len(node["arguments"]) == 2
+        if node.get("function_name", "").lower() != "timezone":
+            return False
+        if len(node["arguments"]) == 1:  # `zone.timezone(time)`, or the offset `timezone(time)`
+            operand = _bind_node(connection, relation, node)
+            return operand is not None and "TIMESTAMP" in operand[1]
+        return len(node["arguments"]) == 2
 
     def ends_flow(node: dict[str, Any]) -> bool:
         operand = _bind_node(connection, relation, node)
@@ -75,7 +80,8 @@ def list_zone_conversions(
     outer_zones: dict[int, str] = {}
     conversions = []
     for call in calls:
-        zone_node, time = (argument["expression"] for argument in call["arguments"])
+        *zone_nodes, time = (argument["expression"] for argument in call["arguments"])
+        [zone_node] = zone_nodes or [_build_column_node(call["schema"])]
         literal = zone_node.get("literal", {}).get("text")
         zone = (literal or _format_node(connection, zone_node)).lower()
         references = []
@@ -107,7 +113,7 @@ def list_text_operands(
 
     for node in _iter_nodes(_parse_selection(connection, sql), record_operand):
         if name := _get_receiver_name(node):
-            record_operand({"class": "COLUMN_REF", "type": "COLUMN_REF", "column_names": [name]})
+            record_operand(_build_column_node(name))
     return operands
 
 
@@ -140,6 +146,10 @@ def _bind_node(
             sql = _format_node(connection, node)
             return sql, str(bind_expression(connection, relation, sql))
     return None
+
+
+def _build_column_node(name: str) -> dict[str, Any]:
+    return {"class": "COLUMN_REF", "type": "COLUMN_REF", "column_names": [name]}
 
 
 def _format_node(connection: duckdb.DuckDBPyConnection, node: dict[str, Any]) -> str:

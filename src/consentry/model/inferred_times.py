@@ -25,7 +25,8 @@ def check_times(values: Iterable[Any], array: pyarrow.Array) -> None:
     if types.is_struct(array_type):
         rows = list(values)
         for field, child in zip(array_type, array.flatten(), strict=True):
-            check_times((row.get(field.name) for row in rows), child)
+            name, bytes_name = field.name, field.name.encode()  # Arrow accepts both as keys.
+            check_times((row.get(name, row.get(bytes_name)) for row in rows), child)
     elif types.is_list(array_type):
         lists = list(values)
         if any(isinstance(item, numpy.ma.MaskedArray) and item.mask.any() for item in lists):

@@ -125,3 +125,23 @@ def test_policy_file_that_overwrites_no_change_is_applied(alliance, officer, pol
         result = run_command(alliance, "officer", "policy", "apply", policy_path)
         assert result.exit_code == 0, result.stderr
     assert officer.get_policy().version == version + 5
+
+
+def test_current_policy_text_has_no_outdated_version_line(officer, policy_path):
+    content = (
+        f"# Ticket 12\n{policy_path.read_text()}- {{name: a, when: 'false', action: reject}}\n"
+    )
+    version = officer.apply_policy(content)
+    text = officer.get_policy().text + "- {name: b, when: 'true', action: reject}\n"
+    assert text.startswith("# Ticket 12\n")
+    assert officer.apply_policy(text) == version + 1
+    with pytest.raises(ConflictError, match="based on version"):
+        officer.apply_policy(content)
+
+
+def test_version_comment_of_the_author_is_kept_and_names_no_base_version(officer):
+    officer.apply_policy(STRICT_POLICY)
+    text = f"# Fraud policy\n# Version 1\n{officer.get_policy().text}"
+    text += "- {name: a, when: 'false', action: reject}\n"
+    officer.apply_policy(text)
+    assert officer.get_policy().text == text

@@ -1,5 +1,6 @@
 import os
 import pwd
+import re
 import shutil
 import signal
 import subprocess
@@ -229,3 +230,101 @@ def test_output_settings_of_the_server_do_not_change_values(uri):
     query = "SELECT days[1]::text AS a, days[1] AS b, amounts[1] AS c, ARRAY[1] AS d FROM arrays"
     actual = [values[0] for _, values in convert(PostgresSource(uri, query=query)).values()]
     assert actual == ["01/02/2026", "2026-02-01", "12345.67", "{1}"]
+
+
+def execute_statements(uri, *statements):
+    with postgresql.connect(uri, autocommit=True) as connection, connection.cursor() as cursor:
+        for statement in statements:
+            cursor.execute(statement)
+
+
+def test_view_keeps_the_date_style_of_the_server(uri):
+    execute_statements(
+        uri,
+        "CREATE TABLE days AS SELECT DATE '2026-01-13' AS day",
+        "CREATE VIEW day_keys AS SELECT '1/' || day AS v FROM days WHERE day::text = '13.01.2026'",
+    )
+    source = PostgresSource(uri + "&options=-cDateStyle%3DGerman", table="day_keys")
+    assert convert(source)["v"][1] == ["1/13.01.2026"]
+
+
+def test_row_security_policy_keeps_the_date_style_of_the_server(uri):
+    execute_statements(
+        uri,
+        "CREATE TABLE secured AS SELECT DATE '2026-01-13' AS day",
+        "ALTER TABLE secured ENABLE ROW LEVEL SECURITY",
+        "CREATE POLICY by_year ON secured USING (day::text LIKE '%.2026')",
+        "CREATE USER secured_reader",
+        "GRANT SELECT ON secured TO secured_reader",
+    )
+    uri = uri.replace("loader@", "secured_reader@") + "&options=-cDateStyle%3DGerman"
+    assert convert(PostgresSource(uri, table="secured"))["day"][1] == ["2026-01-13"]
+
+
+def test_advised_date_style_keeps_the_order_of_day_and_month(uri, monkeypatch):
+    execute_statements(uri, "CREATE DATABASE dmy", "ALTER DATABASE dmy SET DateStyle = 'SQL, DMY'")
+    query = "SELECT ARRAY['01/02/2026'::date] AS v"
+    source = PostgresSource(uri.replace("/postgres?", "/dmy?"), query=query)
+    with pytest.raises(InvalidRequestError) as raised:
+        convert(source)
+    monkeypatch.setenv("PGOPTIONS", re.search(r"PGOPTIONS=(\S+), ", str(raised.value))[1])
+    assert convert(source)["v"][1] == ["{2026-02-01}"]
+
+
+@pytest.fixture(scope="module")
+def inexact_uri(uri):
+    execute_statements(
+        uri,
+        "CREATE DOMAIN rate AS real",
+        "CREATE TYPE address AS (street text, city text)",
+        "CREATE TYPE booking AS (note text, days date[])",
+        "CREATE TYPE rate_range AS RANGE (subtype = float8)",
+    )
+    return uri + "&options=-cextra_float_digits%3D0%20-cDateStyle%3DGerman"
+
+
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [
+        ("'16:00+01'::timetz", "16:00:00+01"),
+        ("ARRAY['16:00'::time]", "{16:00:00}"),
+        ("ROW('a', 'b')::address", "(a,b)"),
+        ("int4range(1, 3)", "[1,3)"),
+    ],
+)
+def test_type_that_no_output_setting_affects_is_loaded(inexact_uri, sql, expected):
+    assert convert(PostgresSource(inexact_uri, query=f"SELECT {sql} AS v"))["v"][1] == [expected]
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "ARRAY[12345.67::rate]",
+        "ROW('a', ARRAY[current_date])::booking",
+        "ROW(current_date)",
+        "rate_range(1, 2)",
+        "datemultirange(daterange(current_date, NULL))",
+        "circle(point(1, 2), 3)",
+    ],
+)
+def test_type_that_an_output_setting_affects_is_refused_only_if_it_is_read(inexact_uri, sql):
+    source = PostgresSource(inexact_uri, query=f"SELECT 1 AS id, {sql} AS v")
+    for options in ({}, {"derive": {"n": "id"}}, {"derive": {"w": "v"}, "columns": ["w"]}):
+        with pytest.raises(InvalidRequestError, match=r"column 'v'.*PGOPTIONS"):
+            convert(source, **options)
+    assert convert(source, columns=["id"]) == {"id": ("INTEGER", ["1"])}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/postgres_text_follows_settings.md"
+)
+@pytest.mark.parametrize(
+    ("setting", "sql", "expected"),
+    [
+        ("extra_float_digits%3D0", "to_jsonb(12345.67::real)", "12345.67"),
+        ("IntervalStyle%3Diso_8601", "ARRAY[INTERVAL '1 hour']", "{01:00:00}"),
+    ],
+)
+def test_json_and_interval_text_is_independent_of_settings(uri, setting, sql, expected):
+    source = PostgresSource(f"{uri}&options=-c{setting}", query=f"SELECT {sql} AS v")
+    assert convert(source)["v"][1] == [expected]

@@ -227,3 +227,9 @@ def test_date_format_may_describe_a_derived_column():
     with pytest.raises(InvalidRequestError, match=r"column 'v'.*date_format"):
         convert(content, derive={"day": "substr(reference, 3)"}, **options)
     assert convert(content, derive={"day": "v + 1"}, **options)["day"][1] == ["2045-11-21"]
+
+
+def test_timezone_method_of_a_column_reads_the_local_time_as_written():
+    derive = {"u": "z.timezone(t)", "seconds": "main.timezone(t)"}
+    actual = convert(b"z,t\nAmerica/New_York,2026-01-13 23:30\n", derive=derive, time_zone=BERLIN)
+    assert (actual["u"][1], actual["seconds"][1]) == (["2026-01-14 04:30:00+00"], ["3600"])

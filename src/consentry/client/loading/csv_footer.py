@@ -16,7 +16,7 @@ TOTAL_WORDS = (
 )
 
 _TAIL_BYTES = 1 << 20
-_TOTAL_LABEL_PATTERN = re.compile(rf"{TOTAL_WORDS}( amount)?( ?\(.*\))? ?:?", re.IGNORECASE)
+TOTAL_LABEL_PATTERN = re.compile(rf"{TOTAL_WORDS}( amount)?( ?\(.*\))? ?:?", re.IGNORECASE)
 _ROW_COUNT_PATTERN = re.compile(r"\(\d+ rows?( affected)?\)|\d+ rows? selected\.")  # SQL clients
 _SENTENCE_PATTERN = re.compile(r'([^\s,"]+,? ){4,}[^\s,"]+\s*')
 
@@ -107,7 +107,7 @@ def remove_footer(
     if line_count is not None or len(indexes) < 2:
         return []
     cells = [cell.strip() for cell in get_cells(indexes[-1])]
-    labels = [cell for cell in cells if _TOTAL_LABEL_PATTERN.fullmatch(cell)]
+    labels = [cell for cell in cells if TOTAL_LABEL_PATTERN.fullmatch(cell)]
     is_ordinary_value = sum(labels[0] in row for row in sample_rows) > 1 if labels else False
     if labels and not is_ordinary_value and any(map(NUMBER_PATTERN.fullmatch, cells)):
         raise InvalidRequestError(

@@ -154,15 +154,9 @@ class _RowFile:
         )
         counts = [value_counts[index] for index in indexes]
         if has_total_word:
-            check_total_blocks(
-                connection,
-                len(counts),
-                options,
-                self.describe_position,
-                has_empty_first_cell=0 < counts[0] < max(counts),
-            )
+            check_total_blocks(connection, counts, options, self.describe_position)
         if not options.keep_subtotals:
-            check_leading_total_row(connection, self.describe_position)
+            check_leading_total_row(connection, counts, self.describe_position)
             check_subtotal_rows(
                 connection,
                 counts,

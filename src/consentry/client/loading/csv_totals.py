@@ -6,7 +6,7 @@ from collections.abc import Callable, Sequence
 import numpy
 from duckdb import DuckDBPyConnection
 
-from consentry.client.loading.csv_footer import FOOTER_HINT, TOTAL_WORDS
+from consentry.client.loading.csv_footer import FOOTER_HINT, TOTAL_LABEL_PATTERN, TOTAL_WORDS
 from consentry.client.loading.csv_records import NUMBER_PATTERN
 from consentry.client.loading.options import CsvOptions
 from consentry.client.loading.source import SOURCE_VIEW
@@ -51,16 +51,15 @@ def check_total_row(
 
 
 def check_leading_total_row(
-    connection: DuckDBPyConnection, describe_row: Callable[[int], str]
+    connection: DuckDBPyConnection, value_counts: Sequence[int], describe_row: Callable[[int], str]
 ) -> None:
-    """Refuse a first row that has a word for a total, and a column's sum."""
-    for row in connection.sql(f"FROM {SOURCE_VIEW} LIMIT 1").fetchall():
-        cells = [(cell or "").strip() for cell in row]
-        if any(map(_TOTAL_WORD_PATTERN.search, cells)) and _has_column_sum(connection, cells):
-            raise InvalidRequestError(
-                f"{describe_row(0)} looks like a total row: it has the sum of the rows below it. "
-                "Export the file without it, or set keep_subtotals if it is data"
-            )
+    """Refuse a first row that has the layout of a total, and a column's sum."""
+    cells = _read_cells(connection, 0)
+    if _has_total_layout(cells, value_counts) and _has_column_sum(connection, cells):
+        raise InvalidRequestError(
+            f"{describe_row(0)} looks like a total row: it has the sum of the rows below it. "
+            "Export the file without it, or set keep_subtotals if it is data"
+        )
 
 
 def check_subtotal_rows(
@@ -84,21 +83,21 @@ def check_subtotal_rows(
 
 def check_total_blocks(
     connection: DuckDBPyConnection,
-    column_count: int,
+    value_counts: Sequence[int],
     options: CsvOptions,
     describe_row: Callable[[int], str],
-    *,
-    has_empty_first_cell: bool,
 ) -> None:
     """Refuse a block of several labelled total rows, such as one for each currency."""
-    columns = [f"c{index}" for index in range(column_count)]
+    columns = [f"c{index}" for index in range(len(value_counts))]
     [(row_count,)] = connection.sql(f"SELECT count(*) FROM {SOURCE_VIEW}").fetchall()
     has_label = format_total_word_test(columns)
     blocks = [(has_label, *block) for block in _list_blocks(connection, has_label)]
-    if has_empty_first_cell:  # Only the first row of a block may have the label.
+    if 0 < value_counts[0] < max(value_counts):  # Only the first row of a block may have the label.
         is_total = f"{has_label} OR c0 IS NULL"
         blocks += [(is_total, a, b, False) for a, b, _ in _list_blocks(connection, is_total)]
-    if options.skip_footer_lines:  # The other rows of the last row's block may have been skipped.
+    if options.skip_footer_lines and _has_total_layout(
+        _read_cells(connection, max(row_count - 1, 0)), value_counts
+    ):  # The other rows of the last row's block may have been skipped.
         blocks.append((has_label, row_count - 1, row_count - 1, False))
     for condition, first_index, last_index, has_first_candidate in blocks:
         is_footer = last_index == row_count - 1
@@ -114,6 +113,24 @@ def check_total_blocks(
             )
         if not options.keep_subtotals:
             raise InvalidRequestError(f"{describe_row(first_index)} {_SUBTOTAL_PROBLEM}")
+
+
+def _read_cells(connection: DuckDBPyConnection, row_index: int) -> list[str]:
+    rows = connection.sql(f"FROM {SOURCE_VIEW} LIMIT 1 OFFSET {row_index}").fetchall()
+    return [(cell or "").strip() for row in rows for cell in row]
+
+
+def _has_total_layout(cells: Sequence[str], value_counts: Sequence[int]) -> bool:
+    """Return whether a word for a total labels the row, as opposed to being part of a name.
+
+    It must be in the first cell, be a whole cell, or accompany a gap in a mostly filled column.
+    """
+    gap_counts = [value_counts[index] for index, cell in enumerate(cells) if not cell]
+    return any(map(_TOTAL_WORD_PATTERN.search, cells)) and (
+        bool(_TOTAL_WORD_PATTERN.search(cells[0]))
+        or any(map(TOTAL_LABEL_PATTERN.fullmatch, cells))
+        or 2 * max(gap_counts, default=0) > max(value_counts)
+    )
 
 
 def _has_column_sum(connection: DuckDBPyConnection, cells: Sequence[str]) -> bool:

@@ -61,9 +61,15 @@ def _remove_copied_levels(frame: Any) -> Any:
         name
         for level, name in enumerate(index.names)
         if name in frame.columns
-        and frame[name].map(str).equals(index.get_level_values(level).to_series(index).map(str))
+        and _has_equal_values(frame[name], index.get_level_values(level).to_series())
     ]
     return frame.reset_index(copied_names, drop=True) if copied_names else frame
+
+
+def _has_equal_values(column: Any, level: Any) -> bool:
+    """Compare by position, as values or as text. All kinds of missing value are equal."""
+    left, right = (item.reset_index(drop=True).dropna().astype(object) for item in (column, level))
+    return bool(left.equals(right) or left.map(str).equals(right.map(str)))
 
 
 def _export_pandas_frame(frame: Any) -> tuple[pyarrow.Table, dict[int, str]]:

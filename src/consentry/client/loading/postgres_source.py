@@ -36,12 +36,29 @@ _PASSWORD_PATTERN = re.compile(r"://[^:/@]*:(.+)@|[?&]password=([^&]+)")
 _PROGRESS_INTERVAL_SECONDS = 0.2
 _PRECISION_MAX = 38  # A wider type is inferred from its values.
 _DECIMAL_TYPES = frozenset({"numeric", "money"})
-# Each setting, an exact value, the pattern of all exact values, and the categories of the types
-# whose text depends on it: composite, date, floating-point, geometric and record.
+# Each setting, an exact value, the pattern of all exact values, and the types whose text depends
+# on it. The fields of a `record` are unknown. Other geometric types have `float8` elements.
 _OUTPUT_SETTINGS = (
-    ("DateStyle", "ISO", "ISO", "CDP"),
-    ("extra_float_digits", "3", "[1-3]", "CFGP"),
+    ("DateStyle", "ISO", "ISO", {"date", "timestamp", "timestamptz", "record"}),
+    (
+        "extra_float_digits",
+        "3",
+        "[1-3]",
+        {"float4", "float8", "path", "polygon", "circle", "record"},
+    ),
 )
+# A type and those within it. `rngmultitypid` is read through JSON, as it is new in PostgreSQL 14.
+_NESTED_TYPES_QUERY = """
+    WITH RECURSIVE nested(id) AS (
+        SELECT $1::text::regtype::oid
+        UNION
+        SELECT child.id FROM nested JOIN pg_type t ON t.oid = nested.id, LATERAL (
+            VALUES (t.typelem), (t.typbasetype)
+            UNION SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
+            UNION SELECT rngsubtype FROM pg_range r
+                WHERE t.oid IN (rngtypid, (to_jsonb(r) ->> 'rngmultitypid')::oid)) AS child(id))
+    SELECT typname::text FROM nested JOIN pg_type t ON t.oid = nested.id
+"""
 
 
 def open_postgres(workspace: Workspace, source: PostgresSource) -> Source:
@@ -69,7 +86,7 @@ def _read_source(workspace: Workspace, source: PostgresSource) -> Source:
             cursor.execute("SET TRANSACTION READ ONLY")
             cursor.execute("SET LOCAL client_encoding = 'UTF8'")
             cursor.execute("SET LOCAL standard_conforming_strings = on")
-            if source.query is None:  # These settings could change the result of a query.
+            if not _is_query(cursor, source):  # These settings could change the result of a query.
                 for name, value, _, _ in _OUTPUT_SETTINGS:
                     cursor.execute(f"SET LOCAL {name} = '{value}'")
             query = _get_query(cursor, source)
@@ -79,7 +96,7 @@ def _read_source(workspace: Workspace, source: PostgresSource) -> Source:
             columns = [f"c{index}" for index in range(len(names))]
             relation = f"{query} AS q({', '.join(columns)})"
             types = _get_types(cursor, relation, columns)
-            _check_output_settings(cursor, names, types)
+            problems = _find_output_problems(cursor, types)
             expressions = map(_get_expression, columns, names, types)
             cursor.execute(f"SELECT {', '.join(expressions)} FROM {relation}")
             rows = open_stream(workspace, cursor.fetch_record_batch())
@@ -98,6 +115,7 @@ def _read_source(workspace: Workspace, source: PostgresSource) -> Source:
     return replace(
         rows,
         names=names,
+        problems={**rows.problems, **problems},
         text_indexes=indexes,
         decimal_indexes=indexes,
         decimal_lengths={i: item for i, item in lengths.items() if sum(item) <= _PRECISION_MAX},
@@ -109,6 +127,18 @@ def _decode_lengths(type_modifier: int) -> tuple[int, int]:
     precision, scale_bits = divmod(type_modifier - 4, 1 << 16)
     scale = ((scale_bits & 0x7FF) ^ 0x400) - 0x400  # Signed, in 11 bits
     return max(precision - scale, 0), max(scale, 0)
+
+
+def _is_query(cursor: Any, source: PostgresSource) -> bool:
+    """A view, and a table with row security policies, evaluate expressions as a query does."""
+    if source.query is not None:
+        return True
+    cursor.execute(
+        "SELECT relkind = 'v' OR row_security_active(oid) FROM pg_class "
+        "WHERE oid = $1::text::regclass",
+        (source.table,),
+    )
+    return bool(cursor.fetchone()[0])
 
 
 def _get_query(cursor: Any, source: PostgresSource) -> str:
@@ -128,28 +158,25 @@ def _get_types(cursor: Any, relation: str, columns: list[str]) -> tuple[str, ...
     return tuple(cursor.fetchone())
 
 
-def _check_output_settings(cursor: Any, names: list[str], types: tuple[str, ...]) -> None:
-    """Refuse a column that is read as text if a setting would round or reorder its values."""
-    for setting, value, pattern, categories in _OUTPUT_SETTINGS:
+def _find_output_problems(cursor: Any, types: tuple[str, ...]) -> dict[int, str]:
+    """Describe, by index, each column whose text a setting would round or reorder."""
+    problems = {}
+    for setting, value, pattern, affected_types in _OUTPUT_SETTINGS:
         cursor.execute("SELECT current_setting($1)", (setting,))
-        if re.match(pattern, cursor.fetchone()[0]):
+        if re.match(pattern, current_value := cursor.fetchone()[0]):
             continue
-        for name, type_name in zip(names, types, strict=True):
+        # A startup option also replaces DateStyle's second part, the order of day and month.
+        option = ",".join([f"-c{setting}={value}", *current_value.split(", ")[1:]])
+        for index, type_name in enumerate(types):
             if type_name in _NATIVE_TYPES | _DATE_TYPES:
                 continue
-            cursor.execute(
-                """SELECT CASE WHEN e.typname ~ '^float[48]$' THEN 'F'
-                    WHEN e.typname ~ '^(date|ts|tstz)(multi)?range$' THEN 'D'
-                    ELSE e.typcategory::text END
-                FROM pg_type t JOIN pg_type e ON e.oid = coalesce(nullif(t.typelem, 0), t.oid)
-                WHERE t.oid = $1::text::regtype""",
-                (type_name,),
-            )
-            if cursor.fetchone()[0] in categories:
-                raise InvalidRequestError(
-                    f"column {name!r}: the server's {setting} may change the text of {type_name}. "
-                    f"Set PGOPTIONS=-c{setting}={value}, or cast the column to text in the query"
+            cursor.execute(_NESTED_TYPES_QUERY, (type_name,))
+            if any(name in affected_types for (name,) in cursor.fetchall()):
+                problems[index] = (
+                    f"the server's {setting} may change the text of {type_name}. "
+                    f"Set PGOPTIONS={option}, which also applies to casts in a query or view"
                 )
+    return problems
 
 
 def _get_expression(column: str, name: str, type_name: str) -> str:

@@ -6,6 +6,7 @@ import msgspec
 
 from consentry.consent.policies import PolicyProposal, PolicyVersion
 from consentry.model.api import PolicyInfo, PolicyPreview, PolicyProposalInfo
+from consentry.model.policy_version_line import remove_version_lines
 from consentry.node.api.routing import Call, Router
 from consentry.policy.document import VERSION_COMMENT, Policy, format_policy
 
@@ -73,4 +74,4 @@ def _describe_version(item: PolicyVersion) -> PolicyInfo:
 
 def _format_policy(item: PolicyVersion | PolicyProposal) -> tuple[dict[str, Any], str]:
     document = msgspec.json.decode(msgspec.json.encode(item.policy))
-    return document, item.text or format_policy(document)
+    return document, remove_version_lines(item.text or format_policy(document))

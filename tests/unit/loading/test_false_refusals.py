@@ -1,0 +1,78 @@
+"""Valid sources that resemble those which a check refuses must load."""
+
+from datetime import date
+
+import duckdb
+import pandas as pd
+import pytest
+
+from consentry.model.errors import InvalidRequestError
+from tests.unit.loading.conversion import convert
+
+expect_refusal = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/exact_sources_are_refused.md"
+)
+
+
+def load_values(data, **options):
+    """Return the values of the column `v`. A refusal raises `AssertionError`."""
+    try:
+        return convert(data, **options)["v"][1]
+    except InvalidRequestError as error:
+        raise AssertionError(str(error)) from error
+
+
+def test_copied_index_is_omitted_despite_missing_values_and_conversions():
+    frame = pd.DataFrame({"id": [1, 1], "code": ["EUR", None], "day": [date(2026, 1, 13), None]})
+    for names in ("id", "code", ["id", "day"]):
+        indexed = frame.set_index(names, drop=False)
+        converted = indexed.astype({"id": float, "code": "category"})
+        for data in (indexed, converted, indexed.convert_dtypes()):
+            assert list(convert(data)) == list(frame)
+
+
+@pytest.mark.parametrize(
+    ("rows", "footer_line_count"),
+    [
+        ("T0,Lump sum loan,FR,200,\nT1,Rate,FR,100,\nT2,Rate,FR,100,late\n", None),
+        ("T0,Total Access,FR,1,a\nT1,Shop,FR,0,a\nT2,Shop,FR,1,a\n", None),
+        ("T0,A,BE,1,a\nT1,B,BE,1,b\nT2,C,FR,5,c\nT3,Total Access,FR,2,d\nEnd\n", 1),
+    ],
+)
+def test_complete_row_with_a_word_for_a_total_is_data(rows, footer_line_count):
+    content = f"v,text,country,amount,note\n{rows}".encode()
+    expected = [line[:2] for line in rows.splitlines() if line != "End"]
+    assert load_values(content, skip_footer_lines=footer_line_count) == expected
+
+
+@pytest.mark.parametrize("cells", ["Total payments,all", "T0,Total", ",Total payments"])
+def test_leading_total_with_a_label_or_an_empty_cell_is_refused(cells):
+    with pytest.raises(InvalidRequestError, match="line 2 looks like a total row"):
+        convert(f"id,text,amount\n{cells},11\nT1,A,5\nT2,B,6\n".encode())
+
+
+@pytest.mark.parametrize("sql_type", ["TIMETZ", "BIT", "TIMETZ[]"])
+def test_null_column_of_a_relation_is_loaded(sql_type):
+    with duckdb.connect() as connection:
+        assert load_values(connection.sql(f"SELECT NULL::{sql_type} AS v")) == [None]
+
+
+def test_dictionary_with_bytes_keys_is_loaded_and_checked():
+    assert load_values(pd.DataFrame({"v": [{b"a": [1, 2]}]})) == ["{'a': [1, 2]}"]
+    with pytest.raises(InvalidRequestError, match="inferred type"):
+        convert(pd.DataFrame({"v": [{b"a": [date(2026, 1, 13), 5]}]}))
+
+
+@expect_refusal
+@pytest.mark.parametrize("sql", ["'10:00:00+00'::TIMETZ", "{'a': 5::UHUGEINT, 'b': -1::HUGEINT}"])
+def test_relation_with_an_exact_export_is_loaded(sql):
+    with duckdb.connect() as connection:
+        assert len(load_values(connection.sql(f"SELECT {sql} AS v"))) == 1
+
+
+@expect_refusal
+@pytest.mark.parametrize(
+    "rows", ["Aral,50\nEsso,60\nTotal Oil,50\nTotal Gas,60\n", "Total Oil,110\nAral,50\nEsso,60\n"]
+)
+def test_merchant_named_total_in_the_first_column_is_data_despite_a_sum(rows):
+    assert len(load_values(f"v,amount\n{rows}".encode())) == rows.count("\n")
