@@ -11,5 +11,6 @@
   would, but changes stored hashes.
 - **Cost:** Such templates need qualified names, also if no table changed. One more plan per candidate name; not
   measured.
-- **Test:** `tests/integration/consent/test_template_bindings.py`, with an expected failure for the open form
+- **Test:** `tests/integration/consent/test_template_bindings.py`. For the open form, see
+  `added_column_rebinds_template_name.md`.
 - **Failed attempts:** None.

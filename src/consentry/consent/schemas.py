@@ -136,51 +136,13 @@ async def find_rebound_column(resources: Resources, contract: Contract) -> str |
     tables = await resources.tables.list_tables()
     if has_changed_columns(resources.member, contract, tables):
         tables = {}  # `check_catalog_is_current` has planned with all their columns
-    return await _find_omitted_column(resources, contract, tables) or await _find_shadowing_column(
-        resources, contract
-    )
-
-
-async def _find_shadowing_column(resources: Resources, contract: Contract) -> str | None:
-    """Return a column that the requester or a recipient can add or drop to rebind an own name.
-
-    The hash does not tell which of the two bindings was reviewed.
-    """
-    computation, own_owners = contract.computation, (None, resources.member)
-    other_owners = {contract.requester, *contract.recipient_members} - {resources.member}
-    for schema in (item for item in computation.tables if item.owner in other_owners):
-        own_columns = {
-            column.name.lower(): column
-            for table in computation.tables
-            if table.owner in own_owners
-            for column in table.columns
-            if _may_bind_to_either_table(computation, column.name)
-        }
-        for name, column in own_columns.items():
-            columns = tuple(item for item in schema.columns if item.name.lower() != name)
-            is_absent = columns == schema.columns
-            own_uses = _collect_column_uses(contract.plan, own_owners, name)
-            if not is_absent and "join" in own_uses:  # As in `id IN (SELECT id FROM ...)`
-                continue
-            changed = replace(schema, columns=(*columns, column) if is_absent else columns)
-            schemas = tuple(changed if item is schema else item for item in computation.tables)
-            with suppress(InvalidContractError):  # The SQL then has no other meaning
-                plan = await resources.engine.create_plan(replace(computation, tables=schemas))
-                added_uses = _collect_column_uses(plan, [schema.owner], name, schema.table)
-                added_uses -= {"group"}  # As under `DISTINCT *`
-                if _count_outputs(plan) != _count_outputs(contract.plan):
-                    added_uses -= {"output"}
-                if added_uses or own_uses != _collect_column_uses(plan, own_owners, name):
-                    return f"{schema.table}.{column.name}"
-    return None
-
-
-def _may_bind_to_either_table(computation: PlanRequest, name: str) -> bool:
-    """Return whether a statement has a NATURAL join, or a subquery and the unqualified `name`."""
-    return any(
-        " natural " in text or (text.count(" from ") > 1 and _has_unqualified_name(text, name))
-        for text in (normalize_tokens(sql) for _, sql in computation.queries)
-    )
+    if column := await _find_omitted_column(resources, contract, tables):
+        return column
+    # The hash does not tell which of two possible bindings was reviewed.
+    members = {contract.requester, *contract.recipient_members} - {resources.member}
+    computation = contract.computation
+    owners = tuple(sorted(members.intersection(table.owner for table in computation.tables)))
+    return await resources.engine.find_variable_binding(computation, owners) if owners else None
 
 
 def _has_unqualified_name(tokens: str, name: str) -> bool:
@@ -193,17 +155,6 @@ def _format_token(name: str) -> str:
 
 def _count_outputs(plan: Plan | Flows) -> int:
     return sum(len(query.columns) for query in plan.queries)
-
-
-def _collect_column_uses(
-    plan: Plan | Flows, owners: Sequence[str | None], name: str, table: str | None = None
-) -> set[str]:
-    return {
-        use
-        for usage in plan.column_usage
-        if usage.owner in owners and usage.column.lower() == name and table in (None, usage.table)
-        for use in usage.uses
-    }
 
 
 async def _find_omitted_column(

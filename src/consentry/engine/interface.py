@@ -402,6 +402,11 @@ class Engine(Protocol):
     async def find_hash_keys(self, request: PlanRequest) -> tuple[FragmentKeys, ...]:
         """Memoized."""
 
+    async def find_variable_binding(
+        self, request: PlanRequest, owners: tuple[str, ...]
+    ) -> str | None:
+        """Return a column by which one of `owners` can rebind a name, if any. Memoized."""
+
     async def find_form_defect(self, request: FormRequest) -> str | None:
         """Return why the computation is not proved safe, or None if it is. Memoized."""
 

@@ -139,6 +139,13 @@ class WorkerEngine:
     async def find_hash_keys(self, request: PlanRequest) -> tuple[FragmentKeys, ...]:
         return tuple(await self._plan("find_hash_keys", (request,), list[FragmentKeys]))
 
+    async def find_variable_binding(
+        self, request: PlanRequest, owners: tuple[str, ...]
+    ) -> str | None:
+        return cast(
+            "str | None", await self._plan("find_variable_binding", (request, owners), str | None)
+        )
+
     async def find_form_defect(self, request: FormRequest) -> str | None:
         return cast("str | None", await self._plan("find_form_defect", (request,), str | None))
 

@@ -8,6 +8,7 @@ from consentry.planner.binding import check_bound_values, report_sql_errors
 from consentry.planner.constants import check_literals, run_checks
 from consentry.planner.database import SESSION_SQL, SqlError, evaluate_expression
 from consentry.planner.form_defects import find_form_defect
+from consentry.planner.name_bindings import find_variable_binding
 from consentry.planner.planning import create_plan, create_reuse_plan
 from consentry.planner.postconditions import check_postconditions
 from consentry.planner.stages.planning import create_stage_plan, find_hash_keys
@@ -25,6 +26,7 @@ __all__ = [
     "find_form_defect",
     "find_hash_keys",
     "find_tables",
+    "find_variable_binding",
     "run_checks",
     "warm_up",
 ]

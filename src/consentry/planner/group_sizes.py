@@ -30,7 +30,6 @@ from consentry.planner.expressions import (
 from consentry.planner.group_sources import (
     ALWAYS_PRESENT,
     SIZE_TYPE,
-    SOURCE_COUNT_MAX,
     Feeds,
     Measured,
     Source,
@@ -68,6 +67,9 @@ _UNBOUNDED_SIZE = create_integer(2**63 - 1, SIZE_TYPE)
 _REQUIRED_SIZE = Expression("parameter", SIZE_TYPE, MIN_GROUP_SIZE_PARAMETER)
 _SAMPLE_FACTOR = 4
 
+# Calls that return the cell of the row with an extreme key. The first skip NULL cells.
+_KEYED_CALLS = ("arg_max", "arg_min", "argmax", "argmin", "max_by", "min_by")
+_NULL_KEYED_CALLS = ("arg_max_null", "arg_max_nulls_last", "arg_min_null", "arg_min_nulls_last")
 # Calls that return one input value or one figure, with their greatest number of arguments.
 # With more, as in `min(x, 3)`, they return several values, as any unlisted aggregate may.
 _SINGLE_VALUE_ARITIES = {
@@ -76,11 +78,7 @@ _SINGLE_VALUE_ARITIES = {
         mad max median min mode""".split(),  # noqa: SIM905
         1,
     ),
-    **dict.fromkeys(
-        """arg_max arg_max_null arg_max_nulls_last arg_min arg_min_null arg_min_nulls_last argmax
-        argmin max_by min_by""".split(),  # noqa: SIM905
-        2,
-    ),
+    **dict.fromkeys(_KEYED_CALLS + _NULL_KEYED_CALLS, 2),
     **dict.fromkeys(("approx_quantile", "quantile", "quantile_cont", "quantile_disc"), 2),
     "reservoir_quantile": 3,
     **dict.fromkeys(
@@ -89,8 +87,13 @@ _SINGLE_VALUE_ARITIES = {
         3,
     ),
 }
-# Window calls that return the cell of one row, which they select by its position.
-_POSITIONAL_CALLS = ("first", "first_value", "lag", "last", "last_value", "lead", "nth_value")
+_NULL_SKIPPING_CALLS = ("any_value", *_KEYED_CALLS)
+# Window calls that return the cell of one row, which they select by its position or by a key.
+_SELECTING_CALLS = (
+    *("arbitrary", "first", "first_value", "lag", "last", "last_value", "lead", "nth_value"),
+    *_NULL_SKIPPING_CALLS,
+    *_NULL_KEYED_CALLS,
+)
 
 
 @dataclass(frozen=True)
@@ -138,7 +141,7 @@ def measure_groups(
         if shares_ties and (relation in truncated or isinstance(relation, DistinctOn)):
             inputs = [_share_sizes(inputs[0], _get_tie_keys(relation))]
         result = _measure_relation(relation, inputs, rules, results)
-        if result is None or len(result.sources) > SOURCE_COUNT_MAX:
+        if result is None or result.has_too_many_sources:
             result = _skip_relation(relation, inputs)
         if isinstance(relation, Join) and not relation.outputs_right:
             inputs = inputs[:1]
@@ -340,15 +343,17 @@ def _list_selected_rows(
 ) -> list[Source]:
     """Return the limited rows whose cell the window `call` copies, possibly to many other rows."""
     name, _, modifier = call.name.partition(" ")
-    if name not in _POSITIONAL_CALLS:
+    if name not in SUMMARIZING_AGGREGATES and _collects_values(call):
         return []
+    if name not in _SELECTING_CALLS:
+        return _list_frame_rows(call, child, outputs, rules)
     value, *options = call.children[CallClause.ARGUMENTS].children
     condition = " FILTER ({})" if call.children[CallClause.FILTER].children else "{}"
     template = f"{name}({{}}{{}} {modifier}){condition} OVER ({{}}{{}}{{}})"
 
     def select_item(item: Expression) -> Expression:
         argument = item
-        if modifier:  # IGNORE NULLS
+        if modifier or name in _NULL_SKIPPING_CALLS:  # The modifier is IGNORE NULLS
             argument = restrict_value(item, create_generated("BOOLEAN", "{} IS NOT NULL", value))
         arguments = create_list_clause("", [argument, *options[:1]])
         selected = outputs.append(
@@ -356,9 +361,44 @@ def _list_selected_rows(
         )
         return create_generated(item.type, "coalesce({}, {})", selected, item)
 
+    return [source.map_expressions(select_item) for source in _list_inputs(value, child, rules)]
+
+
+def _list_frame_rows(
+    call: Expression, child: Measured, outputs: _Outputs, rules: SizeRules
+) -> list[Source]:
+    """Return the limited rows in the frame of `call`, if it may lack the current row."""
+    frame = call.children[CallClause.FRAME]
+    is_one_sided = any(frame.name.count(side) > 1 for side in ("PRECEDING", "FOLLOWING"))
+    has_literal_offsets = all(strip_casts(item).kind == "constant" for item in frame.children)
+    if has_literal_offsets and not is_one_sided and "EXCLUDE" not in frame.name:
+        return []
+    condition = _find_window_condition(call)
+
+    def aggregate_item(template: str, type_name: str, item: Expression) -> Expression:
+        argument = restrict_value(item, condition) if condition else item
+        clauses = call.children[CallClause.PARTITION :]
+        return outputs.append(
+            create_generated(type_name, template + " OVER ({}{}{})", argument, *clauses)
+        )
+
+    def select_item(item: Expression) -> Expression:
+        selected = aggregate_item(REPRESENTATIVE_TEMPLATE, item.type, item)
+        return create_generated(item.type, "coalesce({}, {})", selected, item)
+
+    sources = []
+    for source in _list_inputs(call.children[CallClause.ARGUMENTS], child, rules):
+        sizes = [aggregate_item(DISTINCT_COUNT_TEMPLATE, SIZE_TYPE, item) for item in source.ids]
+        size = _combine_sizes("greatest", sizes) if sizes else None
+        sources.append(replace(source.map_expressions(select_item), frame_size=size))
+    return sources
+
+
+def _list_inputs(value: Expression, child: Measured, rules: SizeRules) -> list[Source]:
+    """Return the ungrouped limited rows behind `value`, an argument of a window call."""
     sources = (child.sources[index] for index in sorted(child.find_sources(value)))
     return [
-        replace(source.map_expressions(select_item), is_collection=True, defines_rows=False)
+        replace(source, is_collection=True, defines_rows=False, is_window_input=True)
         for source in sources
         if source.size is None and rules.is_limited(source)
     ]
@@ -380,6 +420,13 @@ def _measure_join(join: Join, results: _Results, rules: SizeRules) -> Measured:
         replace(s, is_subquery_value=True) if is_subquery and not s.is_table_row else s
         for s in _shift_sources(right.sources, offset)
     ]
+    if any(s.size for s in sources) and (tested_id := _find_tested_id(join, left, rules)):
+        sources = [
+            replace(s, tested_id=tested_id)
+            if s.size and s.has_subject and rules.is_limited(s) and not s.is_collection
+            else s
+            for s in sources
+        ]
     feeds = [frozenset(index + len(left.sources) for index in item) for item in right.feeds]
     sources = [  # A test on a collection selects the rows of the other input by single values
         replace(s, defines_rows=True) if s.is_collection and rules.is_limited(s) else s
@@ -391,6 +438,41 @@ def _measure_join(join: Join, results: _Results, rules: SizeRules) -> Measured:
     has_rows = right.has_table_rows or (left.has_table_rows and not is_subquery)
     is_protected = any(map(rules.is_protected, result.sources))
     return replace(result, has_single_rows=is_protected or (has_rows and not all(result.feeds)))
+
+
+def _find_tested_id(join: Join, left: Measured, rules: SizeRules) -> Expression | None:
+    """Return the only left value that a right subject can affect, if limited subjects supply it."""
+
+    def list_scan_keys(scan: Scan) -> Sequence[Expression]:
+        table = scan.table
+        if not table.subject or (table.owner, table.table) not in rules.limited_tables:
+            return ()
+        return [scan.columns[scan.names.index(table.subject)]]
+
+    for operand in list_keyed_operands(join, list_scan_keys, includes_aggregates=False) or ():
+        if is_within(operand, range(len(left.feeds))):
+            sources = [left.sources[index] for index in left.find_sources(operand)]
+            if (
+                len(sources) == 1
+                and sources[0] in _list_limited_subjects(left, rules)
+                and sources[0].ids
+            ):
+                is_counted = create_generated("BOOLEAN", "{} IS NOT NULL", sources[0].ids[0])
+                return restrict_value(operand, is_counted)
+    return None
+
+
+def _count_tested_subjects(source: Source) -> Source:
+    """Identify a row without a match in `source` by its tested value, as under NOT EXISTS."""
+    if source.tested_id is None:
+        return source
+    ids = tuple(
+        create_generated(
+            item.type, f"coalesce({{}}, TRY_CAST({{}} AS {item.type}))", item, source.tested_id
+        )
+        for item in source.ids
+    )
+    return replace(source, ids=ids)
 
 
 def _measure_semi_join(
@@ -634,6 +716,11 @@ def _list_limited_subjects(relation: Measured, rules: SizeRules) -> list[Source]
 
 def _measure_aggregate(relation: Aggregate, child: Measured, rules: SizeRules) -> Measured:
     outputs = _Outputs(len(relation.keys), relation.aggregates)
+    read_indexes = child.find_sources(*relation.keys, *relation.aggregates)
+    inputs = [
+        s if i in read_indexes else _count_tested_subjects(s) for i, s in enumerate(child.sources)
+    ]
+    child = replace(child, sources=inputs)
     sources = [_aggregate_source(source, outputs) for source in child.sources]
 
     def add_source(source: Source) -> frozenset[int]:
@@ -722,15 +809,16 @@ def _find_window_condition(call: Expression) -> Expression | None:
 def _aggregate_source(source: Source, outputs: _Outputs) -> Source:
     """Return a lower bound on the distinct rows of `source` in a group, and one of their ids."""
     bounds = [create_generated(SIZE_TYPE, DISTINCT_COUNT_TEMPLATE, item) for item in source.ids]
-    if source.size:
-        bounds.append(create_generated(SIZE_TYPE, "max({})", source.size))
+    inner_sizes = filter(None, (source.size, source.frame_size))
+    bounds += (create_generated(SIZE_TYPE, "max({})", size) for size in inner_sizes)
     bounds = bounds or [create_generated(SIZE_TYPE, "least(count(*), 1)")]
     size = _combine_sizes("greatest", list(map(outputs.append, bounds)))
 
     def append_representative(item: Expression) -> Expression:
         return outputs.append(create_generated(item.type, REPRESENTATIVE_TEMPLATE, item))
 
-    source = replace(source, size=None).map_expressions(append_representative)
+    source = replace(source, size=None, frame_size=None, tested_id=None)
+    source = source.map_expressions(append_representative)
     if source.presence is not None:
         size = restrict_value(size, create_generated("BOOLEAN", "{} IS NOT NULL", source.presence))
     return replace(source, size=size)

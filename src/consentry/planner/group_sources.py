@@ -23,6 +23,7 @@ from consentry.planner.relations import (
 
 SIZE_TYPE = "BIGINT"
 SOURCE_COUNT_MAX = 32  # A chain of self-joins doubles the count at each level
+WINDOW_INPUT_COUNT_MAX = 256  # So does a chain of window calls
 
 _PAIRING_COUNT_MAX = 16
 
@@ -53,6 +54,9 @@ class Source:
     # NULL in a row that lacks this source, as after an outer join or a union. Unlike `presence`, it
     # is not NULL for a row that exists but does not count.
     row_marker: Expression | None = None
+    is_window_input: bool = False  # The rows that supply the value of a window call
+    frame_size: Expression | None = None  # The count of those rows, for an aggregate over a frame
+    tested_id: Expression | None = None  # The subject whose group a join looks up, found or not
 
     @property
     def is_table_row(self) -> bool:
@@ -75,6 +79,8 @@ class Source:
             size=self.size and function(self.size),
             presence=self.presence and function(self.presence),
             row_marker=self.row_marker and function(self.row_marker),
+            frame_size=self.frame_size and function(self.frame_size),
+            tested_id=self.tested_id and function(self.tested_id),
         )
 
     @property
@@ -98,6 +104,12 @@ class Measured:
     @property
     def has_table_rows(self) -> bool:
         return any(source.is_table_row for source in self.sources)
+
+    @property
+    def has_too_many_sources(self) -> bool:
+        input_count = sum(source.is_window_input for source in self.sources)
+        other_count = len(self.sources) - input_count
+        return other_count > SOURCE_COUNT_MAX or input_count > WINDOW_INPUT_COUNT_MAX
 
     def find_sources(self, *expressions: Expression) -> frozenset[int]:
         return frozenset().union(*(self.feeds[i] for i in get_column_indexes(*expressions)))
@@ -151,6 +163,7 @@ def measure_union(relation: SetOperation, branches: list[Measured]) -> Measured:
         defines_rows = parts in row_pairings and all(part.defines_rows for part in present)
         source = Source(tables, ids, size, presence, is_collection, defines_rows)
         subjects = [part for part in present if part.has_subject]
+        frame_sizes = [part.frame_size if part else None for part in parts]
         sources.append(
             replace(
                 source,
@@ -158,6 +171,8 @@ def measure_union(relation: SetOperation, branches: list[Measured]) -> Measured:
                 is_scalar={part.is_from_subquery for part in subjects} == {True},
                 is_united=defines_rows,
                 row_marker=merge_markers(parts, "row_marker"),
+                is_window_input=any(part.is_window_input for part in present),
+                frame_size=append(frame_sizes) if any(frame_sizes) else None,
             )
         )
     matches = ([s for s in branch.sources if s.is_subquery_match] for branch in branches)
@@ -221,6 +236,11 @@ def _list_pairings(branches: Sequence[Sequence[Source]]) -> list[_Pairing]:
                     items.extend(sources)
         if prod(len(items) or 1 for items in choices) <= _PAIRING_COUNT_MAX:
             pairings += product(*(items or [None] for items in choices))
+        elif all(sum(not (s and s.is_window_input) for s in items) <= 1 for items in choices):
+            pairings += (  # Each branch has one read, so the nth calls are counted together
+                tuple(items[min(index, len(items) - 1)] if items else None for items in choices)
+                for index in range(max(map(len, choices)))
+            )
         else:  # Without ids, the rows of the branches do not add up
             pairings += zip_longest(
                 *([s and replace(s, ids=()) for s in items] for items in choices)

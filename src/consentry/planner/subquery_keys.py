@@ -41,6 +41,8 @@ def list_keyed_operands(
     join: Join,
     list_scan_keys: Callable[[Scan], Sequence[Expression]],
     measured_relations: Collection[Relation] = (),
+    *,
+    includes_aggregates: bool = True,  # Whether an aggregate of one row or subject is a key too
 ) -> tuple[Expression, ...] | None:
     """Return the expressions over the left input that each protected right row determines.
 
@@ -56,15 +58,17 @@ def list_keyed_operands(
             reads[relation] = set()  # The outer query measures those rows
         else:
             reads[relation] = {
-                _derive_keys(relation, index, item)
+                _derive_keys(relation, index, item, includes_aggregates)
                 for index, child in enumerate(relation.inputs)
                 for item in reads[child]
             }
-    operands = [_derive_keys(join, 1, item) for item in reads[join.inputs[1]]]
+    operands = [_derive_join_keys(join, 1, item) for item in reads[join.inputs[1]]]
     return tuple(sorted(frozenset.intersection(*operands), key=repr)) if operands else None
 
 
-def _derive_keys(relation: Relation, input_index: int, keys: _Keys) -> _Keys:
+def _derive_keys(
+    relation: Relation, input_index: int, keys: _Keys, includes_aggregates: bool
+) -> _Keys:
     """Translate `keys` of the input at `input_index` to the output of `relation`."""
     match relation:
         case Saved() | Sort() | Unnest() | SetOperation() | Window(is_row_id=True):
@@ -74,7 +78,7 @@ def _derive_keys(relation: Relation, input_index: int, keys: _Keys) -> _Keys:
         case Project():
             return _project_keys(keys, relation.expressions)
         case Aggregate(grouping_sets=()):
-            if all(_is_determined(key, keys) for key in relation.keys):
+            if includes_aggregates and all(_is_determined(key, keys) for key in relation.keys):
                 return frozenset(relation.columns)
             return _project_keys(keys, relation.keys)
         case Window() if all(call.kind == "window" for call in relation.expressions):

@@ -17,7 +17,7 @@ from consentry.policy.document import Policy, Rule, Template, matches_member
 from consentry.policy.expressions import EvaluationError
 from consentry.policy.guards import create_form_request, find_guard_violations
 from consentry.policy.parameter_readings import is_boolean, iter_possible_readings, iter_readings
-from consentry.policy.parameter_uses import is_converted_to_text, is_used_as_list
+from consentry.policy.parameter_uses import is_converted_to_text, is_only_searched, is_used_as_list
 from consentry.policy.variables import RULE_DIALECT, VARIABLES, get_column_uses, respell_parameters
 
 # Raised by each release that refuses what an earlier one approved. An approval of a lower version
@@ -246,6 +246,7 @@ class _Matcher:
                 get_python_value(parameters[name]),
                 is_used_as_list=is_used_as_list(self._contract.computation, name),
                 is_converted_to_text=is_converted_to_text(self._contract.computation, name),
+                is_only_searched=is_only_searched(self._contract.computation, name),
             ):
                 self.notes.append(f"${name} is outside the limits of template {template.name!r}")
                 return False

@@ -26,14 +26,19 @@ class ParameterLimits(Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
     max_items: int | None = None
 
     def allows_value(
-        self, value: Any, *, is_used_as_list: bool = False, is_converted_to_text: bool = False
+        self,
+        value: Any,
+        *,
+        is_used_as_list: bool = False,
+        is_converted_to_text: bool = False,
+        is_only_searched: bool = True,
     ) -> bool:
         items = value if isinstance(value, list) else [value]
         # Text can hold any number of items, since `name IN $text` tests for a substring.
         if self.max_items is not None and (isinstance(value, str) or len(items) > self.max_items):
             return False
         changes_items = (is_used_as_list and isinstance(value, str)) or (
-            is_converted_to_text and isinstance(value, list)
+            isinstance(value, list) and (is_converted_to_text or not (value or is_only_searched))
         )
         if changes_items and (self.values, self.min, self.max) != (None, None, None):
             return False

@@ -12,16 +12,31 @@ from consentry.model.sql import normalize_tokens
 
 _OPERATOR = r"(?:[-+*/%<>=!]+|(?:not )?i?like|between)"
 _COLUMN = r"\w+(?: \. \w+)?"
+_OPERAND = rf"(?:{_COLUMN}|''|\$\w+|(?:lower|upper|trim) \( {_COLUMN} \))"
+_TYPE = r"\w+(?: precision)?(?: \( \d+(?: , \d+)? \))?(?: \[ \])*"
 # In these patterns, `{0}` is the parameter.
 _SCALAR_USES = (
     rf" (?:{_OPERATOR}|between \S+ and) {{0}}(?: :: double)?(?! (?:\[|\.|::))",
-    rf"(?<! in) {{0}}(?= {_OPERATOR} )",
-    r" (?:in|lower|upper|date_trunc) \( {0}(?= [,)])",
+    rf"(?<! in) {{0}}(?= (?:{_OPERATOR}|is) )",
+    rf" in \( (?:{_OPERAND} , )*{{0}}(?= [,)])",
+    r" (?:lower|upper|date_trunc) \( {0}(?= [,)])",
     r" (?:limit|offset) {0}(?! (?:\[|\.|::))",
-    rf" (?:contains|starts_with|ends_with|strftime|quantile\w*) \( {_COLUMN} , {{0}} \)",
+    rf" (?:contains|starts_with|ends_with|strftime|quantile\w*) \( {_OPERAND} , {{0}} \)",
 )
 _LIST_USES = (r" in {0}(?! ::)", r" (?:any|all|unnest|(?:list_)?contains) \( {0}(?= [,)])")
-_CAST_USE = r" {0}(?= :: )| (?:try_)?cast \( {0}(?= as )"
+_SEARCH_USES = (
+    r"(?<! not) in (?:{0}(?! (?:\[|\.|::))|\( select unnest \( {0} \) \))",
+    r" (?:= any|(?:list_)?contains) \( {0}(?= [,)])",
+)
+_LENGTH_USE = r" (?:len|length|array_length) \( {0} \)"
+# These pass the value on, so the position of the whole expression decides what receives it.
+_WRAPPERS = (
+    rf"{{0}} :: {_TYPE}(?= )",
+    rf"(?:try_)?cast \( {{0}} as {_TYPE} \)",
+    rf"(?:coalesce|ifnull) \( {{0}} , {_OPERAND} \)",
+)
+_TEXT_TYPE = r"(?:n?varchar|text|string|(?:bp)?char|character|json) (?!\[)"
+_CAST_USE = rf" {{0}}(?= :: (?!{_TEXT_TYPE}))| (?:try_)?cast \( {{0}}(?= as (?!{_TEXT_TYPE}))"
 # DuckDB defines these for both text and lists. A literal or another parameter is no alias.
 _LIST_OPERATION = (
     r" (?:in(?! \()|(?:contains|len|(?:char_|character_)?length"
@@ -29,8 +44,8 @@ _LIST_OPERATION = (
     r"|(?<! in)(?<=[\w)\]\"]) \[ (?!\])"
 )
 _TEXT_CONVERSION = re.compile(
-    r" (?:::|as) (?:n?varchar|text|string|(?:bp)?char|character|json) (?!\[)"
-    r"| (?:format|printf|concat_ws) \("
+    rf" (?:::|as) {_TEXT_TYPE}| (?:format|printf|concat_ws) \("
+    r"| try_cast \( (?!\S+ as \w+ \[)"  # To a scalar type, it turns a list into NULL
 )
 _EXACT_CAST = re.compile(
     r" (?:::|as) (?:u?(?:tiny|small|big|huge|var)?int(?:eger|egral|\d*)|long|short|signed|oid"
@@ -47,9 +62,16 @@ def is_used_as_list(computation: PlanRequest, name: str) -> bool:
 
 
 def is_converted_to_text(computation: PlanRequest, name: str) -> bool:
-    """Return whether the SQL may convert `$name` to text, which for a list equals no item."""
-    texts = _iter_remaining_texts(computation, name, *_SCALAR_USES, *_LIST_USES)
+    """Return whether the SQL may convert `$name` to a scalar, which for a list is no item."""
+    texts = _iter_remaining_texts(computation, name, *_SCALAR_USES, *_LIST_USES, _LENGTH_USE)
     return any(map(_TEXT_CONVERSION.search, texts))
+
+
+def is_only_searched(computation: PlanRequest, name: str) -> bool:
+    """Return whether the SQL only searches `$name`, so that an empty list matches nothing."""
+    texts = _iter_remaining_texts(computation, name, *_SEARCH_USES)
+    wrapper = "|".join(_WRAPPERS).format(_format_parameter(name))
+    return all(re.fullmatch(f" (?:{wrapper}) ", text) for text in texts)
 
 
 def list_cast_scales(computation: PlanRequest, name: str) -> set[int]:
@@ -66,9 +88,14 @@ def _format_parameter(name: str) -> str:
 
 
 def _iter_remaining_texts(computation: PlanRequest, name: str, *safe_uses: str) -> Iterator[str]:
-    """Yield the tokens of each statement that has a use of `$name` outside `safe_uses`."""
+    """Yield the tokens of each wrapper and statement that has `$name` outside `safe_uses`."""
     parameter = _format_parameter(name)
+    safe_use = re.compile("|".join(safe_uses).format(parameter))
+    wrapper = re.compile(f" (?:{'|'.join(_WRAPPERS)})".format(parameter))
     for _, sql in computation.queries:
-        text = re.sub("|".join(safe_uses).format(parameter), " ''", normalize_tokens(sql))
+        text = safe_use.sub(" ''", normalize_tokens(sql))
+        while wrappers := wrapper.findall(text):
+            yield from (f"{item} " for item in wrappers)
+            text = safe_use.sub(" ''", wrapper.sub(f" ${name.lower()}", text))
         if re.search(parameter, text):
             yield text

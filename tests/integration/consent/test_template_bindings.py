@@ -121,7 +121,6 @@ def test_rebound_output_or_joined_column_needs_an_officer(alliance, submit_templ
     assert "narrow.status" in officer.get_contract(run.contract_id).message
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hash covers no binding")
 def test_added_column_with_the_name_of_a_join_key_needs_an_officer(submit_template):
     run = submit_template(
         "SELECT c.id FROM bank_02.customers c JOIN bank_02.consents USING (status) "

@@ -264,6 +264,9 @@ class FakeEngine:
     async def find_hash_keys(self, request):
         return planner.find_hash_keys(request)
 
+    async def find_variable_binding(self, request, owners):
+        return None
+
     async def find_form_defect(self, request):
         return None
 

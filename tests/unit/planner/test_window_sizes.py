@@ -21,6 +21,15 @@ FRAME = "OVER (ORDER BY id ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOW
         f"last(balance) {FRAME}",
         f"first_value(bonus IGNORE NULLS) {FRAME}",
         "lag(balance, id - 7, 0) OVER (ORDER BY id)",
+        "arg_min(balance, id) OVER ()",
+        "max_by(bonus, id) OVER (ORDER BY id)",
+        "arg_max_null(balance, id) OVER ()",
+        "any_value(balance) OVER (ORDER BY id)",
+        "arbitrary(balance) OVER (ORDER BY id)",
+        "sum(balance) OVER (ORDER BY id ROWS BETWEEN id PRECEDING AND id PRECEDING)",
+        "max(balance) OVER (ORDER BY id RANGE BETWEEN UNBOUNDED PRECEDING AND id PRECEDING)",
+        "sum(balance) OVER (ORDER BY id <> 7 GROUPS BETWEEN 1 PRECEDING AND 1 PRECEDING)",
+        "sum(balance) OVER (ORDER BY id <> 7 RANGE UNBOUNDED PRECEDING EXCLUDE GROUP)",
     ],
 )
 def test_copies_of_one_cell_are_a_small_group(banks, call, outputs, subject):
@@ -57,7 +66,17 @@ def test_cells_of_many_rows_are_a_large_group(banks, sql, subject, table):
         "first_value(balance) OVER (ORDER BY id RANGE 3 PRECEDING)",
         "lag(region IGNORE NULLS) OVER (ORDER BY id)",
         "lag(balance, 2, balance) OVER (ORDER BY id)",
-        " + ".join(f"lag(balance, {offset}) OVER (ORDER BY id)" for offset in range(12)),
+        "arg_max(balance, fee) OVER (PARTITION BY id)",
+        "min_by(region, name) OVER (PARTITION BY id)",
+        "arg_min_null(balance, fee) OVER (PARTITION BY id)",
+        "arg_min_nulls_last(balance, fee) OVER (PARTITION BY id)",
+        "any_value(balance) OVER (PARTITION BY id)",
+        "arbitrary(balance) OVER (PARTITION BY id)",
+        "sum(balance) OVER (ORDER BY id ROWS 3 PRECEDING)",
+        "sum(balance) OVER (ORDER BY id RANGE BETWEEN 3 PRECEDING AND 1 PRECEDING)",
+        "sum(balance) OVER (ORDER BY id ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING)",
+        "sum(balance) FILTER (fee = 0) OVER (ORDER BY id ROWS 3 PRECEDING EXCLUDE CURRENT ROW)",
+        " + ".join(f"lag(balance, {offset}) OVER (ORDER BY id)" for offset in range(24)),
     ],
 )
 def test_each_form_of_a_positional_call_can_be_measured(banks, call, subject):
@@ -87,3 +106,31 @@ def test_stages_compute_the_checks_of_one_job(banks, sql):
     expected_rows = run_checks(plan)
     assert expected_rows[0][0][0] > 0
     assert run_checks(run_stages(banks, request, measures_groups=True).final) == expected_rows
+
+
+@pytest.mark.parametrize(("name", "is_small"), [("lag", False), ("first_value", True)])
+def test_union_of_many_window_calls_is_measured(banks, name, is_small):
+    branch = f"SELECT balance - {name}(balance) OVER (ORDER BY id) AS gap FROM bank_02.accounts"
+    sql = f"SELECT sum(gap) FROM ({' UNION ALL '.join([branch] * 5)})"
+    expected = "small" if is_small else list_rows(banks.pooled, sql)
+    assert run_query(banks, sql, is_strict=False) == expected
+
+
+@pytest.mark.parametrize(
+    "level_count",
+    [
+        6,
+        pytest.param(
+            9,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="each level doubles the sources"
+            ),
+        ),
+    ],
+)
+def test_nested_window_calls_are_measured(banks, level_count):
+    sql = "FROM bank_02.accounts"
+    for _ in range(level_count):
+        sql = f"SELECT id, balance - lag(balance) OVER (ORDER BY id) AS balance FROM ({sql})"
+    sql = f"SELECT sum(balance) FROM ({sql})"
+    assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
