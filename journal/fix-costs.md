@@ -1,7 +1,8 @@
 # What the fixes after 0.4.0 cost
 
-`c92bfba` and `912c4d5` ran alternately, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores. Nothing
-was tuned. Later fixes are not measured. Each file in [bugs/](bugs/) states the cost of its own fix.
+`c92bfba` and the fixed code ran alternately, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores.
+The fixed code is `fdc43cd` for the wave, and `912c4d5` for the loads. Nothing was tuned.
+Later fixes are not measured. Each file in [bugs/](bugs/) states the cost of its own fix.
 
 ```sh
 python -m bench.reference local --cache cache --scale 0.01 --passes warm_up,wave --check-every 10
@@ -11,15 +12,16 @@ python -m bench.loading --rows 1000000 --repeats 2
 The wave is 300 analyses over 3.6 million transactions, on 40 banks of 5 nodes, with 1% of the nodes faulty. The 30 checked
 results of each wave equalled pooled DuckDB. The load times are those of each run's second load.
 
-| | `c92bfba` | `912c4d5` |
+| | `c92bfba` | Fixed |
 |---|---|---|
-| Wave, duration | 35.2, 21.8, 22.1 s | 24.3, 21.1, 24.0 s |
-| Wave, CPU time of the nodes | 937, 614, 612 s | 665, 591, 654 s |
-| Wave, slowest of 3 or 4 revocations | 0.38, 0.43, 0.38 s | 0.24, 0.26, 0.34 s |
+| Wave, duration | 37.0, 19.8, 18.4 s | 24.4, 23.1, 22.8 s |
+| Wave, CPU time of the nodes | 900, 551, 523 s | 682, 642, 648 s |
+| Wave, slowest of 2 or 3 revocations | 0.42, 0.24, 0.47 s | 1.26, 0.20, 0.28 s |
 | 1,000,000 rows from Parquet | 0.62, 0.66, 0.74 s | 0.63, 0.61, 0.58 s |
 | 1,000,000 rows from CSV | 2.2, 2.0, 2.7 s | 4.1, 4.1, 4.0 s |
 
-The host was busy during the first run of `c92bfba`. The waves' ranges overlap. A CSV load takes about twice as long, because
+The host was busy during the first wave of each. In the other two, the fixed code takes 17% and 24% longer.
+A CSV load takes about twice as long, because
 Python validates and counts every row. Tables of this size do not show what the checksums and the disabled optimizers cost
 in large joins, which is not measured.
 
