@@ -36,7 +36,9 @@ async def record_purge(
     """Return `current` and `snapshot`, which is about to succeed it, as those of a purge."""
     name, now = snapshot.table.name, snapshot.table.loaded_at
     column_sets, previous_id = {get_column_names(snapshot.table.columns)}, None
-    versions = await catalog.list_versions_since(now - _HISTORY_SECONDS)
+    # `now` may be ahead, whereas retention advances `retained_since` only by a confirmed time.
+    last_retention_time = current.retained_since + SNAPSHOT_RETENTION_SECONDS
+    versions = await catalog.list_versions_since(min(now, last_retention_time) - _HISTORY_SECONDS)
     for version in versions:
         snapshot_id = version.snapshot_ids.get(name)
         is_append = previous_id and version.event and version.event.details.get("mode") == "append"

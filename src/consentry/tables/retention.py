@@ -23,8 +23,14 @@ async def check_uploads(
 ) -> None:
     """Raise `ConflictError` unless the successor of `current` may add `uploads` to a table."""
     cutoff_time = max(current.collected_until, now - UPLOAD_LIFETIME_SECONDS)
+    # After a wrong clock, `current` may no longer describe the purge that has deleted a part.
+    undeleted_parts = set(await parts.select_undeleted([upload.part for upload in uploads]))
     for upload in uploads:
-        if upload.uploaded_at <= cutoff_time or await parts.is_purged(current, upload):
+        if (
+            upload.uploaded_at <= cutoff_time
+            or upload.part not in undeleted_parts
+            or await parts.is_purged(current, upload)
+        ):
             raise ConflictError(
                 f"part {upload.part.blob.blob_id} has expired, or was written before a purge. "
                 "Nothing has changed; upload it again, or repeat the deletion"

@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from consentry.model.errors import ConflictError
-from consentry.model.tables import DeletionRequest
+from consentry.model.tables import DeletionRequest, LoadRequest
 from tests.simulation.tables.test_late_changes import ADMIN, NAME
 from tests.simulation.tables.test_store import advance_clocks
 
@@ -92,5 +92,51 @@ def test_purges_under_a_clock_that_is_ahead_prevent_no_later_load(simulate):
                 await machine.tables.upkeep.delete_rows(ADMIN, NAME, DeletionRequest("true", True))
         advance_clocks(machines, -100)
         assert (await machine.load({"id": [2]})).row_count == 1
+
+    simulate(run_scenario, node_count=1)
+
+
+async def purge_table(machine, name):
+    _, number = await machine.tables.upkeep.delete_rows(ADMIN, name, DeletionRequest("true", True))
+    await machine.tables.upkeep.delete_purged_parts(number)
+
+
+@pytest.mark.parametrize("mode", ["append", "replace"])
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_load_refuses_a_part_purged_under_a_clock_that_is_behind(simulate, node_count, mode):
+    async def run_scenario(machines):
+        machine, tables = machines[0], machines[-1].tables
+        await machine.load({"id": [1]})
+        await machine.load({"id": [2]}, name="purged")
+        await machine.load({"other": [1]}, name="other")
+        deleted_id = await machine.upload({"id": [3]})
+        advance_clocks(machines, -5)
+        await purge_table(machine, "purged")
+        advance_clocks(machines, 5)
+        await purge_table(machine, "other")  # Expires the reference to the first purge
+        intact_id = await machine.upload({"id": [4]})
+        with pytest.raises(ConflictError, match=deleted_id):
+            await tables.load_table(ADMIN, NAME, LoadRequest((intact_id, deleted_id), mode))
+        await tables.load_table(ADMIN, NAME, LoadRequest((intact_id,), "append"))
+        assert await machine.read_values() == [1, 4]
+
+    simulate(run_scenario, node_count=node_count)
+
+
+def test_purge_under_a_clock_that_is_ahead_covers_uploads_with_earlier_columns(simulate):
+    async def run_scenario(machines):
+        (machine,) = machines
+        await machine.load({"id": [1]})
+        unrelated_id = await machine.upload({"other": [1]})
+        expected_files = machine.list_files()
+        await machine.load({"id": [2]}, name="purged")
+        await machine.upload({"id": [2]})
+        await machine.load({"fee": [1]}, "replace", name="purged")
+        advance_clocks(machines, 50)
+        with mock.patch.object(machine.blobs.confirmed_time, "has_passed", return_value=False):
+            await purge_table(machine, "purged")
+        advance_clocks(machines, -50)
+        assert machine.list_files() == expected_files
+        await machine.tables.load_table(ADMIN, "other", LoadRequest((unrelated_id,), "append"))
 
     simulate(run_scenario, node_count=1)
