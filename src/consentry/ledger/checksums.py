@@ -82,7 +82,7 @@ def add_missing_checksums(connection: sqlite3.Connection) -> None:
     """Finish the migration to schema version 5, in steps that need little free space."""
     if connection.execute("SELECT checksum FROM redo_log").fetchone() != (None,):
         return
-    _verify_structure(connection)  # The new checksums must not cover corrupt columns.
+    verify_structure(connection)  # The new checksums must not cover corrupt columns.
 
     def migrate_checksum(locator: bytes, *row: Any) -> Any:
         return compute_stored_checksum(row) if locator == compute_locator(row[1]) else row[2]
@@ -106,12 +106,12 @@ def verify_database(connection: sqlite3.Connection) -> str | None:
 
     Raises `sqlite3.DatabaseError` for any other damage, which a query might not notice.
     """
-    _verify_structure(connection)
+    verify_structure(connection)
     verify_state_checksum(connection)
     return next(map(describe_corrupt_row, _iter_corrupt_sequences(connection)), None)
 
 
-def _verify_structure(connection: sqlite3.Connection) -> None:
+def verify_structure(connection: sqlite3.Connection) -> None:
     (result,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
     if result != "ok":
         raise sqlite3.DatabaseError(describe_corruption(result))

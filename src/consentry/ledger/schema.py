@@ -11,6 +11,7 @@ from consentry.ledger.checksums import (
     compute_stored_checksum,
     store_state_checksum,
     verify_state_checksum,
+    verify_structure,
 )
 from consentry.ledger.locators import compute_locator
 from consentry.model.errors import ConflictError, InvalidRequestError
@@ -132,6 +133,8 @@ def prepare_schema(connection: sqlite3.Connection, node_count: int, first_frame_
         "ALTER TABLE redo_log ADD COLUMN checksum INTEGER;",  # NULL until every row is migrated
     ][version:]
     if migrations:
+        if version >= 3:  # The migration to version 3 replaces the indexes.
+            verify_structure(connection)  # After a failure, the earlier release can still start.
         connection.create_function("compute_locator", 1, compute_locator)
         connection.executescript(
             f"BEGIN; {''.join(migrations)} PRAGMA user_version = {SCHEMA_VERSION}; COMMIT;"

@@ -6,6 +6,7 @@ from contextlib import closing
 import pytest
 
 from consentry.ledger.database import open_database
+from consentry.ledger.interface import Record
 from consentry.model.errors import UnavailableError
 from tests.unit.ledger.test_corruption import flip_bit, list_offsets
 from tests.unit.ledger.test_only_replica import (
@@ -74,3 +75,75 @@ def test_migration_computes_no_checksum_over_a_corrupt_indexed_column(path):
     path.write_bytes(path.read_bytes().replace(b"permitsaudits", b"permitsauditz"))
     with pytest.raises(UnavailableError, match="missing from index"):
         open_database(path, 1, rebuilds_if_corrupt=True)
+
+
+def corrupt_root_page(path, name, header_offset):
+    with closing(sqlite3.connect(path)) as connection:
+        statement = "SELECT rootpage FROM sqlite_schema WHERE name = ?"
+        (page,) = connection.execute(statement, (name,)).fetchone()
+    flip_bit(path, (page - 1) * 4096 + header_offset)
+
+
+def find_open_error(path, *, rebuilds_if_corrupt):
+    try:
+        open_database(path, 1, rebuilds_if_corrupt=rebuilds_if_corrupt).close()
+    except UnavailableError as error:
+        return error
+    return None
+
+
+def downgrade_schema(path, version):
+    """Convert the ledger to schema `version`, which is 3 or 4."""
+    with closing(sqlite3.connect(path)) as connection:
+        statement = "SELECT name FROM sqlite_schema WHERE name GLOB 'copy_of_*'"
+        for (name,) in connection.execute(statement).fetchall():
+            connection.execute(f"DROP INDEX {name}")
+        connection.executescript(
+            "UPDATE records SET checksum = checksum & 0xFFFFFFFF;"
+            f"ALTER TABLE redo_log DROP COLUMN checksum; PRAGMA user_version = {version};"
+        )
+
+
+@pytest.mark.parametrize("version", [3, 4])
+def test_corrupt_ledger_keeps_its_schema_version(path, version):
+    downgrade_schema(path, version)
+    intact_data = path.read_bytes()
+    corrupt_root_page(path, "records_by_topic", CELL_COUNT_OFFSET)
+    assert "is corrupt" in str(find_open_error(path, rebuilds_if_corrupt=False))
+    with closing(sqlite3.connect(path)) as connection:
+        assert connection.execute("PRAGMA user_version").fetchone() == (version,)
+    path.write_bytes(intact_data)
+    assert list_rebuilt_records(path) == RECORDS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a backup rebuilds an index")
+def test_only_replica_starts_with_a_corrupt_index(path):
+    corrupt_root_page(path, "records_by_topic", CELL_COUNT_OFFSET)
+    assert find_open_error(path, rebuilds_if_corrupt=False) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rebuild reads every table page")
+def test_ledger_with_an_unreadable_table_page_is_rebuilt(path):
+    async def write_more_records(store):
+        store.store_records([Record(f"other/{index}", bytes(1000), 2.0) for index in range(20)])
+
+    async def read_records(store):
+        return store.get_records([record.key for record in RECORDS])
+
+    run_with_store(path, write_more_records)
+    with closing(sqlite3.connect(path)) as connection:
+        statement = "SELECT rootpage FROM sqlite_schema WHERE name = 'records'"
+        (root_page,) = connection.execute(statement).fetchone()
+    offset = (root_page - 1) * 4096 + 8  # The right-most pointer of an interior page
+    last_page = int.from_bytes(path.read_bytes()[offset : offset + 4])
+    flip_bit(path, (last_page - 1) * 4096)
+    assert find_open_error(path, rebuilds_if_corrupt=True) is None
+    assert run_with_store(path, read_records) == RECORDS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="schema 4 has no column checksums")
+def test_schema_4_ledger_with_a_corrupt_index_is_rebuilt(path):
+    downgrade_schema(path, 4)
+    corrupt_root_page(path, "records_by_topic", CELL_COUNT_OFFSET)
+    assert find_open_error(path, rebuilds_if_corrupt=True) is None
+    assert list_rebuilt_records(path) == RECORDS
