@@ -22,7 +22,7 @@ from consentry.model.api import PAGE_SIZE_MAX
 from consentry.model.consent import Scope
 from consentry.model.contract import Conditions, Contract
 from consentry.model.encoding import decode
-from consentry.model.errors import ErrorInfo, NotFoundError, RefusedError
+from consentry.model.errors import ErrorInfo, NotFoundError, RefusalReason, RefusedError
 from consentry.model.records import DecisionRecord, get_scope_prefix
 from consentry.policy.document import Policy
 from consentry.policy.evaluation import Evaluation, evaluate_review
@@ -162,7 +162,7 @@ class Validity:
             contract = (await self._contracts.get_contract(result_contract_id)).contract
             if peer.member not in (contract.requester, *contract.recipient_members):
                 continue
-            conditions, is_provisional = Conditions(), False
+            conditions, is_provisional, is_revoked = Conditions(), False, False
             try:
                 for contract_id, decision in lineage.items():
                     check_approved(member, decision)
@@ -172,11 +172,16 @@ class Validity:
                     check_approved(member, renewal)
                     check_escrow(member, renewal, escrow)
                     conditions = conditions.merge(replace(renewal.conditions, pre=()))
-                check_unexpired(member, resources.environment.get_time(), contract.expires_at)
             except RefusedError as error:
+                is_revoked = error.reason is RefusalReason.REVOKED and not is_provisional
                 previews[index] = DeliveryPreview(error.to_info(), is_provisional=is_provisional)
             else:
                 previews[index] = DeliveryPreview(conditions=conditions)
+            try:
+                check_unexpired(member, resources.environment.get_time(), contract.expires_at)
+            except RefusedError as error:
+                if not is_revoked:  # Only a final revocation takes precedence over the expiry.
+                    previews[index] = DeliveryPreview(error.to_info())
             await asyncio.sleep(0)  # Local reads do not yield to the event loop
         return previews
 

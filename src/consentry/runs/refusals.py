@@ -52,14 +52,11 @@ async def add_later_refusals(resources: Resources, reports: Sequence[RunReport])
 
 
 async def check_contract_end(resources: Resources, report: RunReport) -> None:
-    """Raise `RefusedError` if an approver reports the expiry or a final revocation of a result."""
+    """Raise `RefusedError` if a result has a recorded refusal, or an approver reports expiry."""
     (status,) = await add_later_refusals(resources, [report])
-    if (refusal := status.fetch_refusal) is None:
-        return
-    is_recorded = resources.ledger.get_local(_get_refusal_key(status)) is not None
-    if refusal.reason is RefusalReason.EXPIRED or (
-        refusal.reason is RefusalReason.REVOKED and is_recorded
-    ):
+    if (record := resources.ledger.get_local(_get_refusal_key(status))) is not None:
+        raise ConsentryError.from_info(decode(record.value, ErrorInfo))
+    if (refusal := status.fetch_refusal) is not None and refusal.reason is RefusalReason.EXPIRED:
         raise ConsentryError.from_info(refusal)
 
 

@@ -106,3 +106,33 @@ def test_distrusting_a_revoked_escrow_revives_no_first_approval():
     edit = Edit("consent.endorsements:list_endorsers", "revocations.keys()", "set()")
     with apply_mutation([edit]), pytest.raises(AssertionError):
         run_simulation(distrust_escrow(is_revoked=True))
+
+
+def test_revocation_of_an_untrusted_escrow_blocks_no_later_approval():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await workload.officers[OWNER].revoke(ESCROW_SCOPE)
+            await trust_escrows(workload.world, 1, [ESCROW])
+            info = await give_second_approval(workload.world, await give_first_approval(workload))
+            assert (info.state, info.conditions) == ("approved", LIMIT)
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="neither the endorsement nor the current policy names the revoked scope",
+)
+def test_revocation_of_a_temporarily_trusted_escrow_voids_the_first_approval():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            world = workload.world
+            await trust_escrows(world, 1, [ESCROW])
+            contract_id = await give_first_approval(workload)
+            await trust_escrows(world, 2, ESCROWS)
+            await workload.officers[OWNER].revoke(ESCROW_SCOPE)
+            await trust_escrows(world, 3, [ESCROW])
+            return await give_second_approval(world, contract_id)
+
+    assert run_simulation(run_scenario()).decided_by == (SECOND_OFFICER.name,)

@@ -14,6 +14,7 @@ from consentry.model.errors import ConflictError, NotFoundError, UnavailableErro
 from consentry.model.holds import EndHoldRequest
 from consentry.model.identity import User
 from consentry.model.records import AUDIT_TOPIC
+from consentry.model.runs import RefusedSubmission
 from tests.simulation.alliance.clients import create_outcome
 from tests.simulation.alliance.consents import create_policy
 from tests.simulation.alliance.restores import end_hold, get_hold, roll_back, take_snapshot
@@ -286,3 +287,46 @@ def test_losing_submission_leaves_no_contract_although_its_node_fails():
             )
 
     run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize(
+    "has_node_failure",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="only the drafting node discards a contract that loses to a refusal",
+            ),
+        ),
+    ],
+)
+def test_submission_that_loses_to_a_refusal_leaves_no_contract(monkeypatch, has_node_failure):
+    if has_node_failure:
+        failure = mock.AsyncMock(side_effect=UnavailableError("the node has failed"))
+        monkeypatch.setattr(Contracts, "discard_contract", failure)
+
+    async def run_scenario():
+        async with start_workload(0, [REQUESTER]) as workload:
+            first, second, last = workload.world.list_machines(REQUESTER)
+            draft = workload.create_draft()
+            submissions = first.services.gateway._submissions
+            decide_run = submissions._decide_run
+            # The catalog of `first` differs, so it refuses its copy of the request.
+            refusal = RefusedSubmission("id", NotFoundError("unknown table").to_info())
+            submissions._decide_run = lambda submission, run_id, _, seconds: decide_run(
+                submission, run_id, refusal, seconds
+            )
+            for copy in [
+                machine.process.create_task(
+                    machine.services.gateway.submit(ANALYST, draft, "key", request_id="id")
+                )
+                for machine in (first, last)
+            ]:
+                with pytest.raises((NotFoundError, UnavailableError)):
+                    await copy
+            return await second.process.create_task(second.services.reviews.list_contracts(OFFICER))
+
+    assert [info.state for info in run_simulation(run_scenario())] == []

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from consentry.consent.audit import AuditLog
 from consentry.ledger.requests import RecordedOutcome
 from consentry.model.contract import Conditions
 from consentry.model.errors import ConflictError
@@ -91,3 +92,79 @@ def test_refused_approval_adds_no_condition(
     assert run_simulation(race_approval_with_decision(**options)) == is_refusal_expected
     with apply_mutation([edit]), pytest.raises(AssertionError):
         assert run_simulation(race_approval_with_decision(**options)) == is_refusal_expected
+
+
+async def start_losing_approval(workload, *, is_by_rule):
+    """Return the analyst, and a function that resumes the endorsed approval until its refusal."""
+    officer, [machine] = workload.officers[OWNER], workload.world.list_machines(OWNER)
+    await officer.apply_policy(STRICT_POLICY)
+    analyst = await submit_draft(workload)
+    contract_id, reviews = analyst.status.contract_id, machine.services.reviews
+    await asyncio.sleep(1)
+    has_decision, is_resumed = asyncio.Event(), asyncio.Event()
+    outcome = RecordedOutcome(machine.environment, machine.ledger, "id", has_decision.wait)
+    approval = machine.process.create_task(
+        reviews.approve(SECOND_OFFICER, contract_id, LIMIT, outcome)
+    )
+    await asyncio.sleep(1)
+    await (officer.apply_policy(INITIAL_POLICY) if is_by_rule else officer.approve(contract_id))
+    await analyst.refresh_status(40)
+    reviews._decide = delay_calls(reviews._decide, is_resumed)
+    has_decision.set()
+    await asyncio.sleep(1)
+
+    async def resume_approval():
+        is_resumed.set()
+        return isinstance(await get_error(approval), ConflictError)
+
+    return analyst, resume_approval
+
+
+def delay_calls(function, event):
+    async def call_after_event(*arguments):
+        await event.wait()
+        return await function(*arguments)
+
+    return call_after_event
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the audit trail ignores an endorsement's closure"
+)
+def test_refused_approval_leaves_no_endorsement_in_the_audit_trail():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            [machine] = workload.world.list_machines(OWNER)
+            _, resume_approval = await start_losing_approval(workload, is_by_rule=False)
+            is_refused = await resume_approval()
+            await asyncio.sleep(30)
+            audit = AuditLog(None, machine.ledger, None)
+            records = await machine.process.create_task(audit.list_records(OFFICER))
+            return is_refused, [item.user for item in records if item.kind == "endorsement"]
+
+    is_refused, endorsers = run_simulation(run_scenario())
+    assert (SECOND_OFFICER.name in endorsers) != is_refused
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a renewal has no guard on an endorsement's closure"
+)
+def test_refused_approval_adds_no_condition_to_a_concurrent_renewal():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            [machine], has_response = workload.world.list_machines(OWNER), asyncio.Event()
+            analyst, resume_approval = await start_losing_approval(workload, is_by_rule=True)
+            reviews = machine.services.reviews
+            decisions = reviews._decisions
+            decisions._decide_renewal = delay_calls(decisions._decide_renewal, has_response)
+            await workload.officers[OWNER].apply_policy(INITIAL_POLICY)
+            fetch = asyncio.create_task(analyst.fetch_result(REQUESTER))
+            await asyncio.sleep(0.5)  # The renewal has read the endorsement.
+            is_refused = await resume_approval()
+            has_response.set()
+            await fetch
+            call = reviews.get_contract(OFFICER, analyst.status.contract_id)
+            return is_refused, (await machine.process.create_task(call)).conditions
+
+    is_refused, conditions = run_simulation(run_scenario())
+    assert conditions == (Conditions() if is_refused else LIMIT)

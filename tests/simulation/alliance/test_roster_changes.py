@@ -7,6 +7,7 @@ from unittest import mock
 import pytest
 
 from consentry.consent.messages import RequestApproval
+from consentry.consent.older_attempts import OlderAttempts
 from consentry.consent.open_permits import PERMIT_GROUP
 from consentry.escrow.messages import ProbeEscrow
 from consentry.ledger.requests import RecordedOutcome
@@ -19,11 +20,13 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.membership import RosterChange, RosterEntry, compute_member_fingerprint
+from tests.simulation.alliance.restores import end_hold, force_recovery, take_snapshot
 from tests.simulation.alliance.scenarios import SCOPE, delay_requests, start_workload
 from tests.simulation.alliance.test_coverage import ADMIN, get_machine, open_fetch, remove_members
 from tests.simulation.alliance.test_delegation import submit_draft
 from tests.simulation.alliance.test_escrow_work import slow_computations
 from tests.simulation.alliance.test_late_requests import get_error
+from tests.simulation.alliance.test_revocation_statuses import list_revocations
 from tests.simulation.alliance.users import Analyst
 from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
 from tests.simulation.mutation import Edit, apply_mutation
@@ -172,6 +175,48 @@ def test_fetch_from_a_removed_escrow_ends_with_the_contract(reason):
     run_simulation(run_scenario())
 
 
+@pytest.mark.parametrize("is_recorded", [False, True])
+@pytest.mark.parametrize("policy_fields", [{"max_result_rows": 1}, {"purposes": ()}])
+def test_fetch_from_a_removed_escrow_ends_despite_a_policy_refusal(policy_fields, is_recorded):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            analyst = await workload.run_analysis(workload.create_draft(valid_for="60s"), 0)
+            await workload.officers[OWNER].apply_policy(replace(INITIAL_POLICY, **policy_fields))
+            if is_recorded:
+                assert not await analyst.fetch_result(REQUESTER)
+            await remove_members(get_machine(workload, REQUESTER), ESCROW)
+            # A later policy may still withdraw a refusal that is not recorded.
+            with pytest.raises(RefusedError if is_recorded else UnavailableError):
+                await open_fetch(workload, analyst)
+            await asyncio.sleep(70)
+            with pytest.raises(RefusedError):
+                await open_fetch(workload, analyst)
+
+    run_simulation(run_scenario())
+    if is_recorded:
+        edit = Edit("runs.refusals:check_contract_end", "_get_refusal_key(status)", '"missing"')
+    else:
+        edit = Edit("consent.validity:Validity._handle_request", "not is_revoked", "False")
+    with apply_mutation([edit]), pytest.raises(UnavailableError):
+        run_simulation(run_scenario())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the escrow cannot verify that approver's permit"
+)
+def test_fetch_is_retryable_while_the_roster_of_the_escrow_lacks_an_approver():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            analyst = await workload.run_analysis(workload.create_draft(), 0)
+            await remove_members(escrow := get_machine(workload, ESCROW), OWNER)
+            with pytest.raises(ConsentryError, match="not in the roster") as exception_info:
+                await open_fetch(workload, analyst)
+            await add_member(escrow, OWNER)
+            return exception_info.value
+
+    assert isinstance(run_simulation(run_scenario()), UnavailableError)
+
+
 def test_fetch_takes_one_permit_while_the_roster_of_the_escrow_lacks_an_owner():
     async def run_scenario():
         async with start_workload(0) as workload:
@@ -209,3 +254,29 @@ def test_delayed_removal_does_not_undo_a_repeated_addition():
     )
     with apply_mutation([edit]), pytest.raises(AssertionError):
         run_simulation(repeat_addition_during_delayed_removal())
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="no marker orders an acknowledgment that 0.4.0 stored after the hold",
+)
+def test_new_member_reopens_no_revocation_that_0_4_0_acknowledged_after_a_restore():
+    async def run_scenario():
+        async with start_workload(0, [OWNER]) as workload:
+            world, new_member = workload.world, get_machine(workload, OWNERS[1])
+            await remove_members(machine := world.list_machines(OWNER)[1], OWNERS[1])
+            await asyncio.sleep(30)
+            await force_recovery(take_snapshot(world, OWNER))
+            await asyncio.sleep(60)
+            await end_hold(world, OWNER)
+            with mock.patch.object(OlderAttempts, "create_markers", return_value=[]):
+                await workload.officers[OWNER].revoke(SCOPE)
+            statuses = await list_revocations(machine)
+            new_member.pause()
+            await add_member(machine, OWNERS[1])
+            statuses += await list_revocations(machine)
+            new_member.resume()
+            return [item.state for item in statuses]
+
+    assert run_simulation(run_scenario()) == ["acknowledged"] * 2
