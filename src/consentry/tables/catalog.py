@@ -37,6 +37,7 @@ from consentry.tables.records import (
 
 _SNAPSHOT_CACHE_SIZE = 256
 _BARRIER_COUNT_MAX = 1000
+_UNCONTENDED_ATTEMPTS_MAX = 3
 
 
 class VersionedCatalog:
@@ -179,7 +180,13 @@ class VersionedCatalog:
             key = get_sequence_key(CATALOG_PREFIX, successor.number)
             return Record(key, encode(successor), self._environment.get_time(), topic=CATALOG_TOPIC)
 
+        attempt_count = 0
+
         async def check_change() -> Record:
+            nonlocal attempt_count
+            attempt_count += 1
+            if expected_snapshot_id is not None and attempt_count > _UNCONTENDED_ATTEMPTS_MAX:
+                await self._report_contention()  # Appends can win without making it stale.
             while True:
                 # Every proposer publishes version n before it proposes n + 1. After this, the
                 # events of all versions up to `current` are therefore visible to a majority read.

@@ -402,3 +402,44 @@ def test_appends_at_another_node_do_not_starve_a_deletion(simulate):
             loader.cancel()
 
     simulate(run_scenario, node_count=3)
+
+
+EXCEEDS_BACKOFF = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="appends pause for only 2 seconds"
+)
+
+
+@pytest.mark.parametrize("delay_seconds", [1, pytest.param(3, marks=EXCEEDS_BACKOFF)])
+def test_appends_at_another_node_do_not_starve_a_slow_purge(simulate, delay_seconds):
+    async def run_scenario(machines):
+        catalog = machines[0].tables._catalog
+        list_versions_since = catalog.list_versions_since
+
+        async def list_versions_slowly(time):
+            await asyncio.sleep(delay_seconds)  # Models a long history on a busy node
+            return await list_versions_since(time)
+
+        async def append_rows():
+            while True:
+                await machines[2].load({"id": [2]})
+                await asyncio.sleep(0.3)
+
+        expected_id, change = (await machines[0].load({"id": [1]})).snapshot_id, None
+        loader = asyncio.ensure_future(append_rows())
+        with mock.patch.object(catalog, "list_versions_since", list_versions_slowly):
+            try:
+                async with asyncio.timeout(15):
+                    while change is None:
+                        try:
+                            change = await delete_rows(
+                                machines[0], "id = 1", purge=True, expected_snapshot_id=expected_id
+                            )
+                        except StaleRequestError as error:
+                            expected_id = error.snapshot_id
+            except TimeoutError:
+                pass
+            finally:
+                loader.cancel()
+        assert change is not None
+
+    simulate(run_scenario, node_count=3)

@@ -1,0 +1,12 @@
+# Appends at another node starved a purge (partly open)
+
+- **Found by:** a model-run test of purges during steady appends.
+- **Symptom:** Under about 10 appends a second on a busy machine, a purge of a table with several hundred loads did not finish.
+- **Cause:** Reading the history took about 0.15 s, so an append won each catalog version. Other nodes paused their appends only for
+  a stale change, and appends without matching rows do not make a purge stale.
+- **Fix:** A change with `expected_snapshot_id` also pauses them after three lost attempts. Six such purges then took 2.7 to 7.0 s.
+  Still open: the pause lasts 2 s, so a purge whose attempt takes longer can still starve.
+- **Cost:** Appends wait for that change, up to 2 s for each attempt.
+- **Test:** `tests/simulation/tables/test_late_changes.py::test_appends_at_another_node_do_not_starve_a_slow_purge`
+  (expected failure for 3 s)
+- **Failed attempts:** Removing a wait for another member's time changed nothing.
