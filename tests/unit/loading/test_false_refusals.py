@@ -76,3 +76,12 @@ def test_relation_with_an_exact_export_is_loaded(sql):
 )
 def test_merchant_named_total_in_the_first_column_is_data_despite_a_sum(rows):
     assert len(load_values(f"v,amount\n{rows}".encode())) == rows.count("\n")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the label is read as a name")
+def test_complete_leading_total_with_a_longer_label_is_refused():
+    try:
+        outcome = convert(b"id,text,amount\nALL,Total payments,18\nT1,A,5\nT2,B,6\nT3,C,7\n")
+    except InvalidRequestError as error:
+        outcome = str(error)
+    assert "line 2 looks like a total row" in outcome

@@ -80,3 +80,10 @@ def test_struct_column_that_shadows_a_table_alias_is_found():
 )
 def test_statement_with_one_binding_passes(sql):
     assert find_column(sql) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an absent column is a conflict too")
+@pytest.mark.parametrize("clause", ["ORDER BY total / n", "HAVING abs(total) > 1"])
+def test_alias_in_a_sort_or_having_expression_passes_without_such_a_column(clause):
+    sql = f"SELECT a.country, sum(a.balance) total, count(*) n {JOIN} GROUP BY a.country {clause}"
+    assert find_column(sql) is None

@@ -134,3 +134,9 @@ def test_nested_window_calls_are_measured(banks, level_count):
         sql = f"SELECT id, balance - lag(balance) OVER (ORDER BY id) AS balance FROM ({sql})"
     sql = f"SELECT sum(balance) FROM ({sql})"
     assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="mode is sized by its whole frame")
+def test_copies_of_the_mode_of_distinct_values_are_a_small_group(banks):
+    sql = "SELECT avg(cell) FROM (SELECT mode(balance) OVER (ORDER BY id) cell FROM {})"
+    assert run_query(banks, sql.format("bank_02.accounts"), is_strict=False) == "small"

@@ -362,3 +362,12 @@ def test_boolean_is_no_number_where_a_rule_needs_a_boolean(when, value):
     rule = RULE | {"when": when.format("contract.parameters.value")}
     contract = create_contract(values={"value": value})
     assert evaluate_policy(contract, rules=[rule]).action == "approve"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only NOT IN counts as a negation")
+@pytest.mark.parametrize("search", ["(status IN $value)", "list_contains($value, status)"])
+def test_empty_list_in_a_negated_search_goes_to_review(search):
+    contract = create_contract(sql=f"FROM t WHERE NOT {search}", values={"value": []})
+    limits = {"value": {"values": ["inactive"]}}
+    template = TEMPLATE | {"hash": get_template_hash(contract), "parameters": limits}
+    assert evaluate_policy(contract, templates=[template]).action == "review"
