@@ -466,3 +466,11 @@ lacked the contract behind a `key_check` record, if the run had no result.
 | An endorsement may precede a `conflict` | The check was new. It is still a violation if the trail has an approval, or if the record is later than the call |
 | The full-disk function case fills the disk while the function runs | The first version passed without the fix. This one fails without it |
 | P2 exempts an escrow that the revoking bank had removed from its roster | This one is weaker on purpose, and follows the changed rule in [review.md](review.md). It applies only to that escrow's own records, while the removal overlaps the revocation |
+
+## An overloaded host
+
+`--duration 600 --seed 9301` failed at `32fa386` while other work raised the load average of the 32 cores to 91. It delivered 1,508 of
+1,850 approvable analyses within 60 s, and left 19 unfinished. P1 reported nine transfers within one escrow. At that time its attempts
+were fetching more than 120 s after their permits, which the checker does not accept. Stages run at idle priority, which is the probable cause.
+
+With unchanged limits, the same seed passed every verdict at `476af1f`, at load averages of about 40, and delivered 1,840 of 1,840.

@@ -9,6 +9,8 @@ import pytest
 
 from consentry.devtools.layout import get_node_directory
 from consentry.devtools.pooled import find_difference
+from consentry.engine.interface import InputEstimate
+from consentry.escrow.stripes import list_shares
 from tests.integration.consent.helpers import (
     TIMEOUT_SECONDS,
     apply_as_both_officers,
@@ -98,9 +100,25 @@ class SharedTable:
         return [path for path in paths if path.exists()]
 
 
+def list_part_ids(alliance):
+    return {
+        path.name
+        for owner in OWNERS
+        for index in range(3)
+        for path in (get_node_directory(alliance.directory, owner, index) / "blobs").glob("?" * 32)
+    }
+
+
 @pytest.fixture
 def table(alliance):
-    return SharedTable(alliance)
+    """Each node is the home of a part. Twelve random part ids miss a node in 2.3% of the tables."""
+    for _ in range(5):
+        earlier_ids = list_part_ids(alliance)
+        table = SharedTable(alliance)
+        part_ids = tuple(list_part_ids(alliance) - earlier_ids)
+        if len(list_shares(InputEstimate(0, (), part_ids), 3)) == 3:
+            return table
+    pytest.fail("no table had a part for each node")
 
 
 def test_run_with_stages_keeps_each_part_on_one_node_and_receives_only_new_cells(table):
