@@ -14,3 +14,19 @@ test that is marked as an expected failure.
 | A precondition sees the filtered rows | A filter that stays in the escrow | The owner does not evaluate it | The same |
 | A declared key check runs | A reused step replaces a side of the join | No owner sends the rows to check | The same |
 | Shared keys and traces release only matching rows | Tied start rows, an unbounded outer recursion, a failing key | The result would change, or the run would not end | The same |
+| An owner-local join releases only matching rows | A failing key | The failure would be hidden | The same |
+| A saved step serves matching queries | A CTE with ties that both the step and the query read; a release that shared keys reduce | The result would change, or more rows would leave | The same |
+| An outcome never depends on what is saved | An owner's filter fails on a row that the step lacks | Only a fresh release reads that row | The same |
+| No covered transfer moves a byte after an acknowledgment | Between the nodes of an escrow that is cut off from the revoking member | The revocation would wait for every holder | `test_narrowed_promises.py` |
+| A run waits for an unreachable owner until it expires | The 50th attempt that fails after requesting rows, as when only a data port is unreachable | Owners could release their rows without limit | The same |
+| A run that exceeds its flows is refused | A column use that only a later planner finds, if the policy allows it | An upgrade would end many approved contracts | The same |
+| An acknowledged revocation reads `acknowledged` | After a restore, until every node has answered | Its reinstatement may be lost | The same |
+| A contract saves up to 32 steps | Their records exceed 4 MiB | They are written in one message | The same |
+| The first matching template approves | A contract's own precondition, under a group or `aggregate` limit | It could count a small group | The same |
+| One of two officers may add a `reject` rule | Its `when` can fail, and a later entry has conditions | The failure would free officers from them | The same |
+| A group's size is its row count | An `ENUM` key | The planner cannot measure that statement | The same |
+| Only `_owner` is a reserved column name | Names that contain `__consentry` | The planner generates such names | The same |
+| Other members see only tables, columns and types | The catalog has parts of the policy, and the revoked escrows and counterparties | Requesters choose escrows and plan with them | `test_catalogs.py` |
+| `limits.memory_bytes` is the budget of all jobs | Two retries may each take a quarter in addition | An endless retry would block the others | `test_memory_budget.py` |
+| `end-recovery` needs a running majority | Their clocks must agree too | The hold needs the majority's time | `test_recovery.py` |
+| A function may return any frame, and use threads | pandas periods; over 512 threads | Periods would be delivered as other values; threads could exhaust the host | `test_functions.py` |

@@ -119,7 +119,7 @@ def main():
             list(executor.map(run_worker, workers))
     report.print_summary(len(calls))
     print(f"{time.monotonic() - started_at:.0f} s with {job_count} jobs")
-    return 1 if report.verdicts["differing"] else 0
+    return 1 if report.verdicts["differing"] or report.verdicts["unfinished"] else 0
 
 
 if __name__ == "__main__":

@@ -185,15 +185,16 @@ class Checker:
             check_mode("group size", target.run_plain, statement, 2)
         if case.label:
             self._check_reuse(statement, case.label, case.later)
+        if target.is_scaled:
+            self._check_id_ranges(case, outcome)
+        if case.seed % target.flow_check_period == 0:
+            self._check_flows(statement, expected, outcome)
+        # Derived statements come last, because a verdict such as `refused` ends the case.
         if case.seed % _OPEN_ORDER_PERIOD == 1:
             numbered = _wrap_statement(statement, _NUMBERED_ROWS_SQL)
             if self._has_result(numbered):
                 self._check_reuse(numbered, "copied", numbered, " numbered rows")
         self._check_parameters(_replace_literals(statement, Random(case.seed)))
-        if target.is_scaled:
-            self._check_id_ranges(case, outcome)
-        if case.seed % target.flow_check_period == 0:
-            self._check_flows(statement, expected, outcome)
 
     def _check_reuse(self, statement, label, later, name=""):
         target = self._target
@@ -202,9 +203,10 @@ class Checker:
             (f"{name} in stages", target.run_with_staged_reuse),
         ):
             runs = self._run_target("reuse", later, run_mode, statement, label, later)
-            for mode, source, run in zip(
-                (f"saving{suffix}", f"reuse{suffix}"), (statement, later), runs, strict=False
-            ):
+            for index, run in enumerate(runs):
+                mode, source = (
+                    (f"reuse{suffix}", later) if index else (f"saving{suffix}", statement)
+                )
                 self._compare(mode, source, run.table, self.reference.get_result(source))
                 self._outcome.modes.append(mode if run.is_mode_used else "plain")
 

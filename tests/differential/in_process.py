@@ -210,7 +210,7 @@ class InProcessTarget:
         return self._release_fragments([fragment], parameters, key_filter=key_filter)[0]
 
     def run_with_reuse(self, origin, label, statement):
-        """Return the run that saves the step `label`, and the later one if it reuses the step."""
+        """Return the run that saves the step `label`, and each later one that reuses the step."""
         request, origin_parameters = self._create_request(origin, saved_steps=(label,))
         plan = api.create_plan(request)
         with self._files:
@@ -220,14 +220,20 @@ class InProcessTarget:
                 Run(self._compute_result(_create_job(plan, origin_parameters, inputs, steps=steps)))
             ]
             request, parameters = self._create_request(statement)
-            # The later contract lists the owners in reverse order.
-            candidates = tuple(ReuseCandidate(s, origin_parameters, False) for s in plan.steps)
-            if later := api.create_reuse_plan(ReuseRequest(request, parameters, candidates)):
+            for has_same_owner_order in (True, False):
+                candidates = tuple(
+                    ReuseCandidate(s, origin_parameters, has_same_owner_order) for s in plan.steps
+                )
+                later = api.create_reuse_plan(ReuseRequest(request, parameters, candidates))
+                if later is None:
+                    continue
                 inputs, _ = self._release_fragments(later.fragments, parameters)
+                if not has_same_owner_order:
+                    inputs = inputs[::-1]
                 stored = {
                     s.name: [steps[plan.steps[s.candidate_index].name]] for s in later.reused_steps
                 }
-                job = _create_job(later, parameters, inputs[::-1], saved_steps=stored)
+                job = _create_job(later, parameters, inputs, saved_steps=stored)
                 try:
                     runs.append(Run(self._compute_result(job)))
                 except RefusedError as error:

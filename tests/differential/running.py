@@ -156,11 +156,11 @@ class AllianceTarget:
             if error.reason == "execution_failed":  # The in-process error has the engine's message
                 self._in_process.run_with_reuse(origin, label, origin)
             raise
-        run, table = self._run_contract(statement, owners=OWNERS[::-1], **fields)
-        return [
-            Run(origin_table),
-            Run(table, is_mode_used=bool(run.get_status().reused_intermediates)),
-        ]
+        runs = [Run(origin_table)]
+        for owners in (OWNERS, OWNERS[::-1]):
+            run, table = self._run_contract(statement, owners=owners, **fields)
+            runs.append(Run(table, is_mode_used=bool(run.get_status().reused_intermediates)))
+        return runs
 
     def run_with_staged_reuse(self, origin, label, statement):
         """The modes also count runs whose inputs are below the escrow's limit."""

@@ -6,7 +6,8 @@ import pyarrow
 import pytest
 
 from consentry.model.errors import RefusalReason, RefusedError
-from tests.differential.checker import Case, Checker
+from tests.differential import __main__ as command
+from tests.differential.checker import Case, Checker, Outcome
 from tests.differential.flows import Run
 from tests.differential.queries import Statement
 from tests.differential.reference import Reference, find_difference, select_parameters
@@ -133,6 +134,57 @@ def test_null_histogram_bin_is_accepted_only_if_a_row_has_it(tmp_path, bin_sql, 
     sql = f"SELECT id FROM (SELECT id, {call} FROM alliance.facts_0 GROUP BY id)"
     with closing(Checker(target, {}, tmp_path)) as checker:
         assert checker.check_case(Case(0, Statement(sql, sql, {}))).verdict == expected_verdict
+
+
+class LeakingTarget(StubTarget):
+    """Releases other bytes in every run, and refuses every statement but its own."""
+
+    flow_check_period = 1
+
+    def run_plain(self, statement):
+        if statement.sql != self._sql:
+            raise RefusedError(RefusalReason.EXECUTION_FAILED, None, "a value has no exact form")
+        return super().run_plain(statement)
+
+    def run_with_reuse(self, origin, label, statement):
+        return self.run_plain(origin)
+
+    def trace_flows(self, statement):
+        return self.run_plain(statement)[0]._replace(releases=[object()])
+
+
+@pytest.mark.parametrize("seed", [0, 1], ids=["parameters", "numbered_rows"])
+def test_refusal_of_a_derived_statement_does_not_hide_a_leak(tmp_path, seed):
+    sql = "SELECT count(*) + 2 FROM alliance.facts_0"
+    with closing(Checker(LeakingTarget(sql), {}, tmp_path)) as checker:
+        outcome = checker.check_case(Case(seed, Statement(sql, sql, {})))
+    assert outcome.reason == "changed cells: other bytes were released"
+
+
+@pytest.mark.parametrize("wrong_index", range(3))
+def test_result_of_each_owner_order_is_compared(tmp_path, wrong_index):
+    sql = "WITH step AS (SELECT id FROM alliance.facts_0) FROM step"
+    statement, target = Statement(sql, sql, {}), StubTarget(sql)
+
+    def run_with_reuse(*_):
+        (run,) = target.run_plain(statement)
+        return [Run(run.table.slice(int(index == wrong_index))) for index in range(3)]
+
+    target.run_with_reuse = run_with_reuse
+    with closing(Checker(target, {}, tmp_path)) as checker:
+        outcome = checker.check_case(Case(3, statement, label="step", later=statement))
+    assert outcome.verdict == "differing"
+
+
+@pytest.mark.parametrize(
+    ("verdict", "expected_code"), [("undefined", 0), ("differing", 1), ("unfinished", 1)]
+)
+def test_exit_code_of_the_command(monkeypatch, verdict, expected_code):
+    outcome = Outcome(Case(0, Statement("", "", {})), verdict)
+    monkeypatch.setattr(command.Worker, "check", lambda *_: outcome)
+    monkeypatch.setattr(command, "list_calls", dict)
+    monkeypatch.setattr("sys.argv", ["differential", "--count", "1"])
+    assert command.main() == expected_code
 
 
 def test_unordered_rows_are_matched_by_all_digits():

@@ -8,6 +8,7 @@ from consentry.model.errors import InvalidContractError, RefusedError
 from tests.differential.datasets import OWNERS
 from tests.differential.in_process import InProcessTarget
 from tests.differential.queries import Statement
+from tests.differential.reference import select_parameters
 
 TABLES = {
     "payments": """
@@ -30,6 +31,9 @@ QUERIES = {
     "asof_right_join": f"""
         SELECT {LAMBDA} FROM bank_01.payments p
         ASOF RIGHT JOIN bank_01.accounts a ON p.id >= a.id""",
+    "asof_full_join": f"""
+        SELECT {LAMBDA} FROM bank_01.payments p
+        ASOF FULL JOIN bank_01.accounts a ON p.id >= a.id""",
     "count_of_the_nullable_table": f"""
         SELECT count(a.*), {LAMBDA} FROM bank_01.payments
         LEFT JOIN bank_01.accounts a USING (id)""",
@@ -38,7 +42,11 @@ QUERIES = {
         LEFT JOIN bank_01.accounts a ON p.id < 2""",
     "ordered_lag_that_ignores_nulls": """
         SELECT lag(id ORDER BY id IGNORE NULLS) OVER (ORDER BY id) FROM bank_01.accounts""",
+    "parameter_names_a_function": "SELECT list_aggregate([id], $name) FROM bank_01.accounts",
+    "one_parameter_value_changes_a_type": """
+        SELECT to_json([id]) ->> if($n = 7, '$[*]', '$') AS value FROM bank_01.accounts""",
 }
+PARAMETERS = {"name": "max", "n": 7}
 ANSWERED_NAMES = {"count_of_the_nullable_table"}
 REFUSAL_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the run is refused")
 
@@ -50,6 +58,7 @@ REFUSAL_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the
 def test_query_is_answered(tmp_path, monkeypatch, name):
     monkeypatch.setattr(compute, "_SINGLE_THREAD_ROW_COUNT_MAX", 0)  # The target sets it again
     target, sql = InProcessTarget(tmp_path), QUERIES[name]
+    parameters = select_parameters(sql, PARAMETERS)
     with duckdb.connect(config={"threads": 1}) as reference:
         reference.execute("CREATE SCHEMA bank_01; CREATE SCHEMA alliance")
         for table, template in TABLES.items():
@@ -59,9 +68,9 @@ def test_query_is_answered(tmp_path, monkeypatch, name):
             reference.execute(f"CREATE TABLE bank_01.{table} AS FROM '{paths[0]}'")
             reference.read_parquet(list(map(str, paths))).create(f"alliance.{table}")
             target.load_table(table, {o: [path] for o, path in zip(OWNERS, paths, strict=True)})
-        expected = reference.sql(sql).to_arrow_table().to_pylist()
+        expected = reference.sql(sql, params=parameters or None).to_arrow_table().to_pylist()
     try:
-        actual = target.run_plain(Statement(sql, sql, {}))[0].table.to_pylist()
+        actual = target.run_plain(Statement(sql, sql, parameters))[0].table.to_pylist()
     except (InvalidContractError, RefusedError) as error:
         actual = str(error)
     assert actual == expected

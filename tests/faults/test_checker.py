@@ -136,6 +136,24 @@ def add_oversized_step_copy(script):
     script.events[-1]["byte_count"] = script.transfers[-1]["byte_count"] = 1 << 30
 
 
+def delay_last_transfer(script, start):
+    """Its fetch began in time, and stays open until the transfer has ended."""
+    script.transfers[-1].update(start=start, end=start + 1)
+    script.events[-1]["time"] = start + 2
+
+
+def add_step_copy_with_a_large_request(script):
+    add_step_copy(script)
+    script.events[-2]["request_bytes"] = 1 << 20
+    fields = {"kind": "join_keys", "sender": "e/1", "receiver": "e/0", "byte_count": 1 << 20}
+    script.transfers.append(script.transfers[-1] | fields)
+
+
+def add_step_copy_from_a_later_holder(script):
+    add_step_copy(script, sender="e/2")
+    script.add_permits("first", "execution", 101.5, holder="e/2")
+
+
 def add_estimate(script, time):
     script.records["b"].append({**script.first["release"], "kind": "estimate", "time": time})
 
@@ -259,6 +277,11 @@ VIOLATIONS = {
         "exchange_long_after_its_permits": lambda s: add_exchange(s, time=132),
         "step_copy_long_after_its_permits": lambda s: add_step_copy(s, time=222),
         "cell_copy_long_after_its_keys": lambda s: add_cell_copy(s, time=253),
+        "delayed_exchange": lambda s: (add_exchange(s, time=100), delay_last_transfer(s, 140)),
+        "delayed_step_copy": lambda s: (add_step_copy(s, time=200), delay_last_transfer(s, 230)),
+        "delayed_cell_copy": lambda s: (add_cell_copy(s, time=200), delay_last_transfer(s, 260)),
+        "step_copy_with_a_large_request": add_step_copy_with_a_large_request,
+        "step_copy_from_a_later_holder": add_step_copy_from_a_later_holder,
         "step_copy_by_a_run_that_read_no_step": lambda s: (
             add_step_copy(s),
             s.add_status("status", "copy", 105, "ready"),

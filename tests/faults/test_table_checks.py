@@ -128,6 +128,15 @@ def test_undelivered_second_run_lowers_the_availability():
     assert failure.startswith("twice at 120")
 
 
+def test_delivered_second_run_does_not_raise_the_availability():
+    script = Script()
+    script.add_analysis("twice", 100, max_runs=2)
+    expected = measure_availability(History(script.entries))
+    script.add_call("rerun", 120, key="twice")
+    script.add_call("fetch", 121, key="twice", is_rerun=True)
+    assert measure_availability(History(script.entries)) == expected
+
+
 def test_scan_finds_compressed_rows_plain_rows_and_file_ids(tmp_path):
     rows = pyarrow.concat_tables(create_rows("cases", "b", batch, 100, SEED) for batch in range(9))
     options = {"compression": "gzip", "write_statistics": False}

@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass, field
 
-from tests.faults.checker.table_changes import may_lack_input
+from tests.faults.checker.table_changes import may_lack_input, reads_cases
 
 DELIVERY_TIMEOUT_SECONDS = 60.0
 TARGET_SHARE = 0.999
@@ -24,6 +24,8 @@ class Availability:
 
 
 def measure_availability(history):
+    """Second runs, and runs on `cases` or with a new member, count only if they fail."""
+    new_members = {entry["member"] for entry in history.list_entries("admit_member")}
     availability, removals = Availability(), history.list_removals()
     statuses = history.list_entries("status")
     cancelled_at = {e["key"]: e["start"] for e in statuses if e.get("is_cancellation")}
@@ -34,11 +36,11 @@ def measure_availability(history):
         end = min([deadline, *(entry["end"] for entry in deliveries + refusals)])
         if not _is_approvable(history, removals, cancelled_at, analysis, end):
             continue
-        if deliveries:
-            availability.latencies.append(min(entry["end"] for entry in deliveries) - start)
-        else:
+        if not deliveries:
             cause = refusals[0]["message"] if refusals else "no result in time"
             availability.failures.append(f"{analysis.key} at {start:.3f}: {cause}")
+        elif not (is_rerun or reads_cases(analysis) or new_members & analysis.parties):
+            availability.latencies.append(min(entry["end"] for entry in deliveries) - start)
     return availability
 
 

@@ -9,21 +9,23 @@ from collections import Counter
 from tests.faults.checker.dataset import list_tables
 
 _PIECE_COPY_COUNT_MAX = 2  # Per attempt: one for its stages, and one for its final job
-_FETCH_DELAY_SECONDS_MAX = 120.0  # After the permits or the keys that allow the fetch
+_FETCH_DELAY_SECONDS_MAX = 120.0  # From the permits or the keys that allow it, to its first byte
 
 
 def list_fetch_records(history):
-    """Return two records for each permitted fetch, in the format of release records."""
+    """Return the records of each permitted fetch, in the format of release records."""
     rules, records = _FetchRules(history), []
     ends = {event["fetch_id"]: event for event in history.list_node_events("fetch_end")}
-    for fetch in filter(rules.admit_fetch, history.list_node_events("fetch")):
+    for fetch in history.list_node_events("fetch"):
+        if not (grant_times := rules.admit_fetch(fetch)):
+            continue
         end = ends.get(fetch["fetch_id"], {"time": math.inf, "byte_count": math.inf})
         response_bytes = min(end["byte_count"], sum(fetch["piece_bytes"].values()) or math.inf)
-        for kind, sender, receiver, byte_count in [
-            ("release", fetch["sender"], fetch["receiver"], response_bytes),
-            # The relay takes a large request for join keys.
-            ("join_keys", fetch["receiver"], fetch["sender"], fetch["request_bytes"]),
-        ]:
+        response = "release", fetch["sender"], fetch["receiver"], response_bytes
+        # The relay takes a large request for join keys. That of a step is never large.
+        request = "join_keys", fetch["receiver"], fetch["sender"], fetch["request_bytes"]
+        messages = [response] if fetch["kind"] == "step_copy" else [response, request]
+        for kind, sender, receiver, byte_count in messages:
             details = {"sender": sender, "receiver": receiver, "closed_at": end["time"]}
             records.append(
                 {
@@ -32,6 +34,7 @@ def list_fetch_records(history):
                     "bank": sender.partition("/")[0],
                     "contract_id": fetch["contract_id"],
                     "start": fetch["time"],
+                    "start_deadline": max(grant_times) + _FETCH_DELAY_SECONDS_MAX,
                     "byte_count": byte_count,
                     "details": {**details, "is_complete": True},
                     "fetch": fetch,
@@ -52,32 +55,36 @@ class _FetchRules:
                 self._fill_times.setdefault(key, record["start"])
 
     def admit_fetch(self, fetch):
-        """Call this once for each fetch, in the order of their times."""
+        """Return the times of the permits or keys that allow `fetch`, if any do.
+
+        Call this once for each fetch, in the order of their times.
+        """
         analysis = self._history.by_contract.get(fetch["contract_id"])
         admit_kind = {
             "exchange": self._admit_exchange,
             "step_copy": self._admit_step_copy,
             "cell_copy": self._admit_cell_copy,
         }[fetch["kind"]]
-        return (
+        has_permits = (
             analysis is not None
             and fetch["sender"].partition("/")[0] == fetch["receiver"].partition("/")[0]
             and self._is_earlier(_get_permit_time(analysis, fetch), fetch)
-            and admit_kind(analysis, fetch)
         )
+        return admit_kind(analysis, fetch) if has_permits else []
 
     def _admit_exchange(self, analysis, fetch):
         """The sender must hold every permit for the same run."""
         run_ids = {permit["attempt_id"]: permit["run_id"] for permit in analysis.permits}
-        return any(
-            (holder, run_ids[attempt_id]) == (fetch["sender"], run_ids[fetch["attempt_id"]])
-            and self._is_recent(max(time, _get_permit_time(analysis, fetch)), fetch)
+        return [
+            max(time, _get_permit_time(analysis, fetch))
             for (attempt_id, holder), time in analysis.permitted_executions.items()
-        )
+            if (holder, run_ids[attempt_id]) == (fetch["sender"], run_ids[fetch["attempt_id"]])
+            and self._is_earlier(time, fetch)
+        ]
 
-    def _has_sender_computed(self, analysis, fetch):
+    def _has_sender_computed(self, analysis, fetch, permit_time):
         return any(
-            holder == fetch["sender"] and self._is_earlier(time, fetch)
+            holder == fetch["sender"] and time <= permit_time + self._history.clock_skew_seconds
             for (_, holder), time in analysis.permitted_executions.items()
         )
 
@@ -85,31 +92,34 @@ class _FetchRules:
         """The sender must have taken part in saving a step that `analysis` could read."""
         attempt_ids = {permit["attempt_id"] for permit in analysis.list_permits("execution")}
         if len(attempt_ids) == 1 and analysis.ready_at < math.inf and not analysis.reused_steps:
-            return False  # Its only attempt read no step
-        if not self._is_recent(_get_permit_time(analysis, fetch), fetch):
-            return False
+            return []  # Its only attempt read no step
+        permit_time = _get_permit_time(analysis, fetch)
         keys = [(fetch["attempt_id"], piece_id) for piece_id in fetch["piece_bytes"]]
         self._copy_counts.update(keys)
         copy_count = max((self._copy_counts[key] for key in keys), default=math.inf)
-        return copy_count <= _PIECE_COPY_COUNT_MAX and any(
+        is_permitted = copy_count <= _PIECE_COPY_COUNT_MAX and any(
             set(origin.terms["owners"]) == set(analysis.terms["owners"])
             and list_tables(origin.terms["template"]) == list_tables(analysis.terms["template"])
             and origin.approvers <= analysis.approvers
-            and self._has_sender_computed(origin, fetch)
+            and self._has_sender_computed(origin, fetch, permit_time)
             for origin in self._saving_analyses
         )
+        return [permit_time] if is_permitted else []
 
     def _admit_cell_copy(self, analysis, fetch):
         """Each release of keys to the attempt explains one copy from each node with such cells."""
         attempt_id, sender = fetch["attempt_id"], fetch["sender"]
         self._copy_counts[attempt_id, sender] += 1
-        return self._copy_counts[attempt_id, sender] <= sum(
-            self._is_earlier(self._fill_times.get((r["bank"], r["table"], sender), math.inf), fetch)
+        fill_times = self._fill_times
+        key_times = [
+            r["start"]
             for r in analysis.releases
             if r["attempt_id"] == attempt_id
             and r["details"].get("retention", {}).get("reused_columns")
             and self._is_recent(r["start"], fetch)
-        )
+            and self._is_earlier(fill_times.get((r["bank"], r["table"], sender), math.inf), fetch)
+        ]
+        return key_times if self._copy_counts[attempt_id, sender] <= len(key_times) else []
 
     def _is_earlier(self, time, fetch):
         return time <= fetch["time"] + self._history.clock_skew_seconds

@@ -71,6 +71,7 @@ def _can_explain(records, transfer):
     if any(
         record["kind"] != transfer["kind"]
         or record["start"] > transfer["start"]
+        or record.get("start_deadline", transfer["start"]) < transfer["start"]
         or record["details"].get("closed_at", transfer["end"]) < transfer["end"]
         for record in records
     ):

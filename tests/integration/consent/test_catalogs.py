@@ -24,3 +24,12 @@ def test_catalog_list_names_the_members_that_did_not_answer(create_module_allian
     for members in ((), ("bank_02",)):
         catalogs = alliance.connect("bank_01").list_catalogs(members)
         assert catalogs.unavailable_members == ("bank_02",)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="requesters choose escrows by it")
+def test_other_members_do_not_see_a_revoked_counterparty(alliance, analyst):
+    officer = alliance.connect("bank_02", "officer")
+    officer.revoke(counterparty="bank_03")
+    revoked_members = get_revoked_members(analyst)
+    officer.reinstate(counterparty="bank_03")
+    assert revoked_members == ()

@@ -309,3 +309,112 @@ def test_precondition_counts_only_the_rows_that_pass_a_lambda(alliance):
     )
     run = alliance.connect("bank_01").submit(contract)
     assert run.wait(TIMEOUT_SECONDS).state == "ready"
+
+
+def create_failing_case(*values, reason):
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return pytest.param(*values, marks=mark)
+
+
+@pytest.mark.parametrize(
+    "join", ["JOIN", create_failing_case("LEFT JOIN", reason="its key query may not end")]
+)
+def test_trace_without_a_hop_limit_releases_only_reached_rows(alliance, join):
+    sql = f"""
+        WITH RECURSIVE edges AS (FROM alliance.payments_iban), reached(account) AS (
+          SELECT payee FROM edges WHERE id = 20 UNION
+          SELECT payee FROM reached {join} edges USING (account) WHERE reached.account != $last)
+        FROM reached
+    """
+    parameters = {"last": ID_FORMS["iban"](get_payee(get_payee(20)))}
+    *_, releases = run_contract(alliance, create_trace(0) | {"sql": sql, "parameters": parameters})
+    assert max(item.byte_count for item in releases) < 10 * ROW_COUNT
+
+
+@pytest.mark.parametrize(
+    "fallback_key", ["0", create_failing_case("N/A", reason="no key set shows a failing key")]
+)
+@pytest.mark.parametrize("is_local", [False, True], ids=["shared_keys", "local_join"])
+def test_join_on_a_cast_releases_only_matching_rows(alliance, is_local, fallback_key):
+    table = f"references_{uuid.uuid4().hex}"
+    rows = pyarrow.table({"code": ["1", fallback_key]})
+    alliance.connect(OWNERS[0], "admin").load_table(table, rows)
+    sql = (
+        f"SELECT name FROM {OWNERS[0]}.{table} "
+        f"JOIN {OWNERS[not is_local]}.accounts_integer ON account = code::BIGINT WHERE code != ''"
+    )
+    keys = [] if is_local else [f"{table}.code"]
+    contract = create_contract(
+        sql=sql, parameters={}, share_join_keys=keys, owners=OWNERS[: 2 - is_local]
+    )
+    run = alliance.connect("bank_01").submit(contract)
+    run.wait(TIMEOUT_SECONDS)
+    wait_until(lambda: all(r.byte_count is not None for r in list_releases(alliance, run)))
+    assert max(item.byte_count for item in list_releases(alliance, run)) < 10 * ROW_COUNT
+
+
+COUNT_SQL = "SELECT count(tag) FROM tagged"
+
+
+@pytest.mark.parametrize(
+    ("tag_sql", "sort_key", "query"),
+    [
+        ("id + 1", "id", COUNT_SQL),
+        create_failing_case("id::VARIANT", "id", COUNT_SQL, reason="Arrow does not keep the type"),
+        create_failing_case("(id, 1)", "id", COUNT_SQL, reason="Arrow names the fields"),
+        create_failing_case(
+            "id + 1", "id % 2", f"{COUNT_SQL} JOIN chosen USING (id)", reason="ties can differ"
+        ),
+    ],
+)
+def test_saved_step_serves_the_same_query(alliance, tag_sql, sort_key, query):
+    sql = f"""
+        WITH chosen AS (SELECT id FROM alliance.payments_integer ORDER BY {sort_key} LIMIT 9),
+          tagged AS (SELECT id, {tag_sql} AS tag FROM chosen) {query}
+    """
+    assert is_step_reused(alliance, sql, sql)
+
+
+def is_step_reused(alliance, saving_sql, later_sql, **later_fields):
+    """`saving_sql` has the step `tagged`."""
+    fields = {"parameters": {}, "purpose": f"fraud_{uuid.uuid4().hex}"}
+    run_contract(alliance, create_contract(sql=saving_sql, reuse={"save": ["tagged"]}, **fields))
+    later = create_contract(sql=later_sql, **fields, **later_fields)
+    # A run recomputes the step if its node is late with a ping.
+    for _ in range(3):
+        run = alliance.connect("bank_01").submit(later)
+        run.fetch_result(TIMEOUT_SECONDS)
+        if run.get_status().reused_intermediates:
+            return True
+    return False
+
+
+JOIN_SQL = "SELECT name FROM tagged JOIN alliance.accounts_iban USING (account)"
+
+
+@pytest.mark.parametrize(
+    ("query", "keys"),
+    [
+        (JOIN_SQL, []),
+        create_failing_case(JOIN_SQL, ["payments_iban.account"], reason="a step sends no keys"),
+        create_failing_case("FROM tagged LIMIT 1", [], reason="a step has no row order"),
+    ],
+)
+def test_saved_step_serves_a_narrower_query(alliance, query, keys):
+    step = "WITH tagged AS (SELECT id, account FROM alliance.payments_iban WHERE id < 5)"
+    assert is_step_reused(alliance, f"{step} FROM tagged", f"{step} {query}", share_join_keys=keys)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the step lacks the failing rows")
+def test_outcome_is_independent_of_saved_steps(alliance):
+    step = f"""WITH tagged AS (SELECT id FROM alliance.payments_uuid
+        JOIN alliance.accounts_uuid USING (account) WHERE name = '{get_name(1)}')"""
+    sql = f"{step} FROM tagged WHERE (id * {1 << 62}) % 3 = 1"
+    status = (
+        alliance.connect("bank_01")
+        .submit(create_contract(sql=sql, parameters={}))
+        .wait(TIMEOUT_SECONDS)
+    )
+    if not is_step_reused(alliance, f"{step} FROM tagged", sql):
+        pytest.fail("the later query did not read the step")
+    assert status.state == "ready"

@@ -251,3 +251,27 @@ def test_function_runs_a_polars_query(run_scenario):
         except RefusedError as error:
             raise AssertionError(f"the run was refused: {error}") from error
         assert result["len"] == [5, 5]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the run is refused")
+@pytest.mark.parametrize(
+    "body",
+    [
+        "import pandas\nreturn pandas.DataFrame({'n': [pandas.Period('2026-01')]})",
+        """
+        import threading, time
+        threading.stack_size(1 << 16)
+        for _ in range(600):
+            threading.Thread(target=time.sleep, args=[20], daemon=True).start()
+        time.sleep(20)
+        return {"n": 1}""",
+    ],
+    ids=["pandas_periods", "600_threads"],
+)
+def test_function_may_use_any_frame_and_thread_count(run_scenario, body):
+    @run_scenario()
+    async def _(escrow, owner):
+        try:
+            await run_function(escrow, owner, body)
+        except RefusedError as error:
+            raise AssertionError(f"the run was refused: {error}") from error

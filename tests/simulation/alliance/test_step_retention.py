@@ -1,6 +1,7 @@
 """No result derives from a saved step that was read after its retention."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -70,3 +71,22 @@ def test_result_from_an_expired_step_is_deleted(monkeypatch):
     run_simulation(is_step_reused(FakeWorkspace, "compute", False, RETENTION_SECONDS + 5))
     assert results
     assert all(blob in deleted_blobs for blob in results)
+
+
+async def is_expired_step_a_candidate():
+    async with start_workload(0) as workload:
+        reuse = ReuseDraft(("joined",), f"{RETENTION_SECONDS}s")
+        await workload.run_analysis(workload.create_draft(reuse=reuse), 0)
+        await asyncio.sleep(RETENTION_SECONDS)
+        engine = workload.world.list_machines(ESCROW)[0].engine
+        with mock.patch.object(engine, "create_reuse_plan", wraps=engine.create_reuse_plan) as spy:
+            await workload.run_analysis(workload.create_draft())
+        return spy.called
+
+
+def test_run_does_not_select_an_expired_step():
+    """`check_retention` hides the removal of this check from the checker."""
+    assert not run_simulation(is_expired_step_a_candidate())
+    edit = Edit("escrow.saved_steps:SavedSteps.find_reuse", "item.expires_at > now", "True")
+    with apply_mutation([edit]):
+        assert run_simulation(is_expired_step_a_candidate())

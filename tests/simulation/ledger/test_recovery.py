@@ -62,3 +62,19 @@ def test_end_of_recovery_with_disagreeing_clocks_has_no_effect():
         assert "clocks" in str(failure.value)
 
     run_simulation(run_scenario())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hold needs the majority's time")
+def test_recovery_can_end_while_the_clocks_differ_by_seconds():
+    async def run_scenario():
+        world = World(0, {"bank": 3}, ClockMachine)
+        first, second, _ = world.list_machines("bank")
+        second.clock_error = 3.0
+        first.boot()
+        second.boot()
+        await asyncio.sleep(5)
+        task = first.process.create_task(first.ledger.end_recovery_wait("admin", "test"))
+        await asyncio.wait([task])
+        return task.exception()
+
+    assert run_simulation(run_scenario()) is None
