@@ -40,6 +40,7 @@ from consentry.model.identity import NodeId
 from consentry.model.records import PermitSet
 from consentry.model.signing import Signed, decode_document
 from consentry.model.tasks import gather_or_cancel, wait_for_first
+from consentry.protocol.issuing import check_members
 from consentry.runtime.overload import get_confirmation_seconds
 from consentry.transport.hedging import call_from_node, hedge, rank_from_node
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request, ResponseT
@@ -308,7 +309,9 @@ class Attempts:
             )
 
     async def _handle_majority_check(self, peer: Peer, request: CheckMajority) -> None:
-        await self._resources.ledger.check_writable()
+        resources = self._resources
+        await resources.ledger.check_writable()
+        check_members(resources.member, resources.environment.roster, request.required_members)
 
     async def stop_attempts(self, is_selected: Callable[[HeldAttempt], bool]) -> None:
         selected = list(filter(is_selected, self._attempts.values()))

@@ -15,6 +15,7 @@ from consentry.model.runs import ResultReference
 from consentry.model.signing import Signed
 from consentry.model.stages import FragmentLayout
 from consentry.model.storage import Catalog
+from consentry.model.validation import NAME_COUNT_MAX
 from consentry.model.views import ExpectedDecision, Holding
 from consentry.transport.interface import Lane, Request
 
@@ -285,6 +286,9 @@ class CheckReceipts(Request[list[bool]], frozen=True):
 
 class CheckMajority(Request[None], frozen=True):
     """Succeeds if a majority of the member's nodes answers the callee, and can write."""
+
+    # It also fails if the callee's roster lacks one of these.
+    required_members: Annotated[tuple[str, ...], Meta(max_length=NAME_COUNT_MAX)] = ()
 
 
 class Ping(Request[None], frozen=True):

@@ -244,13 +244,18 @@ class Fetch:
         result, transport = self._result, self._resources.transport
 
         async def check_member(first: NodeId) -> NodeId:
+            # The escrow verifies each approver's permit with the key in its roster.
+            signers = result.approvers if first.member == result.escrow else ()
+
             async def check_node(node: NodeId) -> NodeId:
-                await transport.call(node, CheckMajority())
+                await transport.call(node, CheckMajority(tuple(item.member for item in signers)))
                 return node
 
             try:
                 node = await hedge(transport, rank_from_node(transport, first), check_node)
             except UnavailableError as error:
+                if get_wait_reason(error) == "roster":
+                    raise
                 message = f"no majority of the nodes of {first.member} answers: {error}"
                 raise UnavailableError(message) from None
             self._unavailable_members.discard(first.member)

@@ -113,7 +113,7 @@ class Driver:
 
     @property
     def is_executing(self) -> bool:
-        return self.progress.state == "running" or bool(self._delegated_approvers)
+        return ("executing", None) in self.progress.events or bool(self._delegated_approvers)
 
     def get_status(self) -> RunStatus:
         progress = self.progress
@@ -300,6 +300,8 @@ class Driver:
         try:
             nodes = await self._rank_escrow_nodes(entry)
         except NotFoundError:  # Also if an escrow leaves the roster during its probe
+            if len(collector.approvals) == len(contract.approvers):
+                self.progress.state = "running"
             return ExecutionReply(None, tuple(self._list_escrows(entry)), "roster")
         self._retries.check_disk_space(nodes)
         if (stall := self._retries.get_pending_stall()) is not None:

@@ -106,6 +106,7 @@ def test_run_waits_while_the_roster_of_the_requester_lacks_the_escrow(monkeypatc
                 await analyst.refresh_status(10)
                 wait_reasons.append(analyst.status.wait_reasons)
             assert {ESCROW: "roster"} in wait_reasons
+            assert analyst.status.state == "running"
             await assert_run_waits_for_addition(workload, analyst, gateway, ESCROW)
 
     run_simulation(run_scenario())
@@ -201,9 +202,6 @@ def test_fetch_from_a_removed_escrow_ends_despite_a_policy_refusal(policy_fields
         run_simulation(run_scenario())
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the escrow cannot verify that approver's permit"
-)
 def test_fetch_is_retryable_while_the_roster_of_the_escrow_lacks_an_approver():
     async def run_scenario():
         async with start_workload(0) as workload:
@@ -217,7 +215,7 @@ def test_fetch_is_retryable_while_the_roster_of_the_escrow_lacks_an_approver():
     assert isinstance(run_simulation(run_scenario()), UnavailableError)
 
 
-def test_fetch_takes_one_permit_while_the_roster_of_the_escrow_lacks_an_owner():
+def test_fetch_takes_no_permit_while_the_roster_of_the_escrow_lacks_an_owner():
     async def run_scenario():
         async with start_workload(0) as workload:
             analyst = await workload.run_analysis(workload.create_draft(), 0)
@@ -225,9 +223,23 @@ def test_fetch_takes_one_permit_while_the_roster_of_the_escrow_lacks_an_owner():
             await remove_members(escrow := get_machine(workload, ESCROW), OWNER)
             with pytest.raises(ConsentryError, match="not in the roster"):
                 await open_fetch(workload, analyst)
-            assert len(get_machine(workload, OWNER).ledger.list_open_local(PERMIT_GROUP)) == 1
+            assert not get_machine(workload, OWNER).ledger.list_open_local(PERMIT_GROUP)
             await add_member(escrow, OWNER)
             assert await analyst.fetch_result(REQUESTER)
+
+    run_simulation(run_scenario())
+
+
+def test_revocation_ends_a_fetch_while_the_roster_of_the_escrow_lacks_an_owner():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            analyst = await workload.run_analysis(workload.create_draft(), 0)
+            await remove_members(get_machine(workload, ESCROW), OWNER)
+            with pytest.raises(UnavailableError):
+                await open_fetch(workload, analyst)
+            await workload.officers[OWNER].revoke(SCOPE)
+            with pytest.raises(RefusedError, match="revoked"):
+                await open_fetch(workload, analyst)
 
     run_simulation(run_scenario())
 
