@@ -3,15 +3,18 @@
 import math
 from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from contextlib import suppress
+from itertools import compress
 
 import msgspec
 from msgspec.structs import replace
 
 from consentry.consent.audit_contracts import CONTRACTS_PER_READ, add_contracts
 from consentry.consent.audit_records import (
+    ENDORSEMENT_PREFIX,
     PERMIT_PREFIX,
     RELEASE_PREFIX,
     create_audit_record,
+    get_closure_key,
     get_key_prefix,
 )
 from consentry.consent.contracts import get_contract_key
@@ -108,9 +111,15 @@ class AuditLog:
             )
             matches.sort(key=lambda record: (record.time, record.key), reverse=is_descending)
             del matches[limit:]
-        closures = await self._read_records(_get_closure_keys(matches))
-        items = [create_audit_record(r, closures.get(CLOSED_PREFIX + r.key)) for r in matches]
-        return await add_contracts(items, self._read_records)
+        return await add_contracts(await self._describe_records(matches), self._read_records)
+
+    async def _describe_records(
+        self, records: Sequence[Record], key_prefix: str = ""
+    ) -> list[AuditRecord]:
+        """Include the closures of those of `records` whose key starts with `key_prefix`."""
+        selected = (record for record in records if record.key.startswith(key_prefix))
+        closures = await self._read_records(_get_closure_keys(selected))
+        return [create_audit_record(r, closures.get(get_closure_key(r) or "")) for r in records]
 
     async def _plan_searches(
         self, contract_id: str | None, kind: str | None, table: str | None, destination: str | None
@@ -153,7 +162,9 @@ class AuditLog:
             contract_id, search.key_prefix, cursor, is_descending, search.term
         ):
             records = [record for record in batch if search.since <= record.time < search.until]
-            matches += [item for item in records if is_match(create_audit_record(item, None))]
+            # Only the closure of an endorsement changes a field that a filter tests.
+            items = await self._describe_records(records, ENDORSEMENT_PREFIX)
+            matches += compress(records, map(is_match, items))
             if len(matches) >= limit or len(records) < len(batch):
                 break
         return matches[:limit]
@@ -282,7 +293,7 @@ def _get_index_term(kind: str | None, table: str | None, destination: str | None
 
 
 def _get_closure_keys(records: Iterable[Record]) -> list[str]:
-    return [CLOSED_PREFIX + item.key for item in records if item.key.startswith(RELEASE_PREFIX)]
+    return list(filter(None, map(get_closure_key, records)))
 
 
 class _HashChain:

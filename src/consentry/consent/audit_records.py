@@ -21,21 +21,33 @@ from consentry.model.records import (
     ReleaseRecord,
     ScopeRecord,
     get_sequence_number,
+    get_void_endorsement_key,
 )
 from consentry.model.signing import Signed
 from consentry.model.views import AuditRecord
 
+ENDORSEMENT_PREFIX = "endorsement/"
 PERMIT_PREFIX = "permit/"
 RELEASE_PREFIX = "release/"
 
 _Fields = dict[str, Any]
 
 
+def get_closure_key(record: Record) -> str | None:
+    """Return the key of the record that says how a release or an endorsement has ended."""
+    if record.key.startswith(ENDORSEMENT_PREFIX):
+        return get_void_endorsement_key(record.key)
+    return CLOSED_PREFIX + record.key if record.key.startswith(RELEASE_PREFIX) else None
+
+
 def create_audit_record(record: Record, closure: Record | None) -> AuditRecord:
-    """`closure` is the closing record of a release, if it has one."""
+    """`closure` is the record under `get_closure_key`, if it exists."""
     read_fields = next(reader for prefix, _, reader in _READERS if record.key.startswith(prefix))
     fields = {"contract_id": record.subject or None, **read_fields(record)}
-    if closure is not None:
+    if closure is not None and record.key.startswith(ENDORSEMENT_PREFIX):
+        fields["kind"] = "void_endorsement"
+        fields["details"] |= {"message": decode(closure.value, str), "closed_at": closure.time}
+    elif closure is not None:
         outcome = decode(closure.value, ReleaseClosure)
         fields["byte_count"] = outcome.byte_count
         fields["details"] |= {"is_complete": outcome.is_complete, "closed_at": closure.time}
@@ -157,7 +169,7 @@ _READERS: list[tuple[str, tuple[str, ...], Callable[[Record], _Fields]]] = [
     ),
     (TARGET_SIZE_PREFIX, ("target_size",), _read_release),
     ("decision/", ("approval", "rejection"), _read_decision),
-    ("endorsement/", ("endorsement",), _read_endorsement),
+    (ENDORSEMENT_PREFIX, ("endorsement", "void_endorsement"), _read_endorsement),
     ("scope/", ("revocation", "reinstatement"), _read_scope),
     (f"{CLOSED_PREFIX}scope/", ("revocation_acknowledgment",), _read_scope),
     (POLICY_PREFIX, ("policy",), partial(_read_user_action, "policy")),

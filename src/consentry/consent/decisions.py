@@ -295,6 +295,25 @@ class Decisions:
         renewal = await self._reevaluate(entry, decision)
         return renewal if renewal.is_approved else decision
 
+    async def settle_renewals(self, entry: SignedContract) -> DecisionRecord:
+        """Return the latest decision. No later one rests on an earlier read of the endorsements.
+
+        If a renewal can be in progress, a copy of its predecessor competes for its key.
+        """
+        ledger, prefix = self._resources.ledger, get_decision_prefix(entry.contract_id)
+        version = (await self._policies.get_policy()).version
+        record = (await ledger.read_last([prefix]))[prefix]
+        while True:
+            decision = decode(record.value, DecisionRecord)
+            if not decision.is_approved or decision.officers or is_evaluated(decision, version):
+                return decision
+            number = get_sequence_number(record.key) + 1
+            copy, index_records = self.create_records(entry, decision, number)
+            (record,) = await ledger.decide([copy], index_records)
+            await ledger.append([record])
+            if record == copy:
+                return decision
+
     async def _decide_renewal(
         self,
         record: Record,

@@ -12,7 +12,13 @@ from consentry.model.conversion import parse_flag
 from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.errors import ConflictError, PolicyPendingError
 from consentry.model.identity import User
-from consentry.model.records import AUDIT_TOPIC, POLICY_PREFIX, EventRecord, get_sequence_key
+from consentry.model.records import (
+    AUDIT_TOPIC,
+    POLICY_PREFIX,
+    EventRecord,
+    get_sequence_key,
+    get_sequence_number,
+)
 from consentry.policy.document import Policy
 from consentry.policy.loosening import list_loosenings
 from consentry.policy.names import check_names
@@ -182,6 +188,14 @@ class Policies:
             generation = version
         successor = PolicyVersion(version, policy, user.name, first_officer, generation, text)
         return resources.create_record(successor.key, successor, topic=AUDIT_TOPIC)
+
+
+async def list_later_policies(resources: Resources, version: int) -> list[Policy]:
+    """Return the policy of each version after `version`."""
+    last = (await resources.ledger.read_last([POLICY_PREFIX])).get(POLICY_PREFIX)
+    numbers = range(version + 1, get_sequence_number(last.key) + 1 if last else 0)
+    records = await resources.ledger.read([get_sequence_key(POLICY_PREFIX, n) for n in numbers])
+    return [_decode_record(record, PolicyVersion).policy for record in records.values()]
 
 
 def _create_proposal_events(record: Record) -> list[Record]:

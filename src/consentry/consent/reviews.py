@@ -1,7 +1,7 @@
 """Officers' review of contracts."""
 
 import asyncio
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 
@@ -11,11 +11,13 @@ from msgspec.structs import replace
 from consentry.consent.approvals import REVIEW_GROUP, get_review_prefix
 from consentry.consent.contract_states import ContractStates
 from consentry.consent.contracts import Contracts, SignedContract, get_contract_key
-from consentry.consent.decisions import (
-    Decisions,
-    get_decision_prefix,
+from consentry.consent.decisions import Decisions
+from consentry.consent.endorsements import (
+    get_endorsement_key,
+    list_endorsements,
+    list_endorsers,
+    read_escrow_generations,
 )
-from consentry.consent.endorsements import get_endorsement_key, list_endorsements, list_endorsers
 from consentry.consent.notifications import notify_requester
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
@@ -32,6 +34,7 @@ from consentry.model.errors import (
     NotFoundError,
     PermissionDeniedError,
     RefusalReason,
+    RefusedError,
     UnavailableError,
 )
 from consentry.model.hashes import get_function_hash, get_template_hash
@@ -43,6 +46,7 @@ from consentry.model.records import (
     EndorsementRecord,
     ReviewRecord,
     ScopeGeneration,
+    get_void_endorsement_key,
 )
 from consentry.model.tasks import gather_or_cancel
 from consentry.model.views import ContractInfo
@@ -66,6 +70,7 @@ class CheckResult(Struct, frozen=True):
     decision: DecisionRecord  # The recorded decision if `is_recorded`, else the proposed one
     is_recorded: bool = False
     required_officers: int = 1
+    untrusted_scopes: tuple[ScopeGeneration, ...] = ()  # See `EndorsementRecord`
 
 
 async def check_conditions(resources: Resources, contract: Contract, added: Conditions) -> None:
@@ -75,6 +80,10 @@ async def check_conditions(resources: Resources, contract: Contract, added: Cond
     if added.post:
         columns = None if contract.function else contract.plan.queries[0].columns
         await resources.engine.check_postconditions(added.post, columns)
+
+
+def _has_conditions(decision: DecisionRecord, conditions: Conditions) -> bool:
+    return decision.conditions.merge(conditions) == decision.conditions
 
 
 @contextmanager
@@ -160,7 +169,7 @@ class Reviews:
         outcome: RequestOutcome = UNRECORDED,
     ) -> ContractInfo:
         user.require_role("officer")
-        resources, member = self._resources, self._resources.member
+        resources = self._resources
         conditions = conditions or Conditions()
         check_result = await outcome.decide_checks(
             partial(self._check_approval, user, contract_id, conditions), CheckResult
@@ -168,44 +177,42 @@ class Reviews:
         with _retry_if_not_found():
             entry = await self._contracts.get_contract(contract_id)
             decision = check_result.decision
-            if not check_result.is_recorded:
-                endorsements = await self._endorse(
-                    contract_id, user, conditions, decision.scopes, outcome
+            scopes, untrusted_scopes = decision.scopes, check_result.untrusted_scopes
+            own_endorsement = EndorsementRecord(
+                user.name, conditions, scopes, decision.policy_version, untrusted_scopes
+            )
+            if check_result.is_recorded:
+                if user.name not in decision.officers:
+                    # Only for the audit trail: the closure keeps it out of renewals.
+                    key = get_endorsement_key(contract_id, user.name, conditions)
+                    closure = resources.create_closure(key)
+                    await self._endorse(contract_id, key, own_endorsement, outcome, closure)
+                return await self._describe(contract_id)
+            key = get_endorsement_key(contract_id, user.name, (scopes, untrusted_scopes))
+            await self._endorse(contract_id, key, own_endorsement, outcome)
+            endorsements = await list_endorsements(resources, contract_id, scopes)
+            officers = await list_endorsers(resources, entry.contract, endorsements, scopes)
+            if len(officers) >= check_result.required_officers:
+                for endorsement in endorsements:
+                    added = endorsement.conditions.cover_all_tables(entry.contract.computation)
+                    decision = replace(decision, conditions=decision.conditions.merge(added))
+                proposal = replace(decision, officers=officers, message="")
+            elif conditions != Conditions() and (rival := await self._find_rule_approval(entry)):
+                proposal = rival
+            else:
+                return await self._describe(contract_id)
+            decision = await self._decide(entry, proposal, outcome)
+            if decision.is_approved and not _has_conditions(decision, conditions):
+                decision = await self._withdraw_endorsement(entry, key)
+            try:
+                # If this request made the decision, a release may have preceded a revocation.
+                await self._check_decision(
+                    contract_id, decision, conditions, may_be_revoked=user.name in decision.officers
                 )
-                officers = await list_endorsers(resources, endorsements, decision.scopes)
-                if len(officers) >= check_result.required_officers:
-                    for endorsement in endorsements:
-                        added = endorsement.conditions.cover_all_tables(entry.contract.computation)
-                        decision = replace(decision, conditions=decision.conditions.merge(added))
-                    proposal = replace(decision, officers=officers, message="")
-                elif conditions != Conditions() and (
-                    rival := await self._find_rule_approval(entry)
-                ):
-                    proposal = rival
-                else:
-                    return await self._describe(contract_id)
-                decision = await self._decide(entry, proposal, outcome)
-                if (
-                    decision.is_approved
-                    and decision.conditions.merge(conditions) != decision.conditions
-                ):
-                    key = get_endorsement_key(contract_id, user.name, check_result.decision.scopes)
-                    decision = await self._withdraw_endorsement(contract_id, key)
-
-            if not decision.is_approved:
-                raise ConflictError(
-                    f"contract {contract_id} is already rejected: {decision.message}"
-                )
-            # If this request made the decision, rows may have been released before a revocation.
-            if check_result.is_recorded or user.name not in decision.officers:
-                check_unrevoked(
-                    member, decision, list(await resources.ledger.read(get_guard_keys(decision)))
-                )
-            if decision.conditions.merge(conditions) != decision.conditions:
-                raise ConflictError(
-                    f"contract {contract_id} is already approved without these conditions; "
-                    "revoke it to withdraw that approval"
-                )
+            except (ConflictError, RefusedError) as error:
+                marker = resources.create_record(get_void_endorsement_key(key), str(error))
+                await resources.ledger.append([marker])
+                raise
             return await self._describe(contract_id)
 
     async def reject(
@@ -237,16 +244,42 @@ class Reviews:
         await check_conditions(resources, contract, conditions)
         if message := find_unevaluated_condition(contract, member, conditions):
             raise InvalidContractError(message)
+        # First, so that a revocation that follows the assessment also follows these generations.
+        generations = await read_escrow_generations(resources, contract)
         assessment = await self._decisions.assess_contract(entry, is_by_officer=True)
         if assessment.decision is not None:
+            await self._check_decision(contract_id, assessment.decision, conditions)
             return CheckResult(assessment.decision, is_recorded=True)
         if assessment.revoked_scope is not None:
             raise create_revoked_error(member, assessment.revoked_scope)
         check_approved(member, assessment.proposal)
         await self._contracts.plans.check_new_contract(entry.contract_id, contract)
+        scopes = {item.scope for item in assessment.proposal.scopes}
         return CheckResult(
-            assessment.proposal, required_officers=assessment.policy.required_officers
+            assessment.proposal,
+            required_officers=assessment.policy.required_officers,
+            untrusted_scopes=tuple(item for item in generations if item.scope not in scopes),
         )
+
+    async def _check_decision(
+        self,
+        contract_id: str,
+        decision: DecisionRecord,
+        conditions: Conditions,
+        *,
+        may_be_revoked: bool = False,
+    ) -> None:
+        """Refuse an officer's approval with `conditions`, unless `decision` agrees with it."""
+        if not decision.is_approved:
+            raise ConflictError(f"contract {contract_id} is already rejected: {decision.message}")
+        if not may_be_revoked:
+            stored = await self._resources.ledger.read(get_guard_keys(decision))
+            check_unrevoked(self._resources.member, decision, list(stored))
+        if not _has_conditions(decision, conditions):
+            raise ConflictError(
+                f"contract {contract_id} is already approved without these conditions; "
+                "revoke it to withdraw that approval"
+            )
 
     async def _find_rule_approval(self, entry: SignedContract) -> DecisionRecord | None:
         """A node that has not read the latest endorsement may be recording the same approval."""
@@ -291,34 +324,27 @@ class Reviews:
     async def _endorse(
         self,
         contract_id: str,
-        user: User,
-        conditions: Conditions,
-        scopes: Sequence[ScopeGeneration],
+        key: str,
+        endorsement: EndorsementRecord,
         outcome: RequestOutcome,
-    ) -> list[EndorsementRecord]:
-        """Record the officer's endorsement, and return those of the generations in `scopes`."""
+        *appends: Record,
+    ) -> None:
         resources = self._resources
-        proposal = resources.create_record(
-            get_endorsement_key(contract_id, user.name, scopes),
-            EndorsementRecord(user.name, conditions, tuple(scopes)),
-            topic=AUDIT_TOPIC,
-            subject=contract_id,
-        )
-        await outcome.authorize_write(Write((proposal,)))
-        chosen = await resources.ledger.decide([proposal])
+        proposal = resources.create_record(key, endorsement, topic=AUDIT_TOPIC, subject=contract_id)
+        await outcome.authorize_write(Write((proposal,), appends))
+        chosen = await resources.ledger.decide([proposal], appends)
         await resources.ledger.append(chosen)
         recorded = decode(chosen[0].value, EndorsementRecord).conditions
-        if recorded.merge(conditions) != recorded:
+        if recorded.merge(endorsement.conditions) != recorded:
             raise ConflictError(
-                f"{user.name} has already approved contract {contract_id} without these conditions"
+                f"{endorsement.user} has already approved contract {contract_id} "
+                "without these conditions"
             )
-        return await list_endorsements(self._resources, contract_id, scopes)
 
-    async def _withdraw_endorsement(self, contract_id: str, key: str) -> DecisionRecord:
+    async def _withdraw_endorsement(self, entry: SignedContract, key: str) -> DecisionRecord:
         """Keep `key` out of later renewals. Return the latest decision, which may include it."""
-        ledger, prefix = self._resources.ledger, get_decision_prefix(contract_id)
-        await ledger.append([self._resources.create_closure(key)])
-        return decode((await ledger.read_last([prefix]))[prefix].value, DecisionRecord)
+        await self._resources.ledger.append([self._resources.create_closure(key)])
+        return await self._decisions.settle_renewals(entry)
 
     async def _decide(
         self, entry: SignedContract, proposal: DecisionRecord, outcome: RequestOutcome
@@ -350,7 +376,9 @@ class Reviews:
         conditions = status.decision.conditions if status.decision else Conditions()
         if status.decision is None:
             endorsements = await list_endorsements(self._resources, contract_id, status.scopes)
-            decided_by = await list_endorsers(self._resources, endorsements, status.scopes)
+            decided_by = await list_endorsers(
+                self._resources, contract, endorsements, status.scopes
+            )
             for endorsement in endorsements:
                 conditions = conditions.merge(endorsement.conditions)
         terms = status.decision.retention if status.decision else ()

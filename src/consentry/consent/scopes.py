@@ -24,6 +24,12 @@ def list_scopes(
     return scopes
 
 
+def list_escrow_scopes(contract: Contract, member: str) -> list[Scope]:
+    """Return the scopes that an approval of `member` has for the escrows, if it trusts them all."""
+    scopes = [Scope("counterparty", escrow) for escrow in contract.escrows if escrow != member]
+    return scopes + [Scope("escrow", escrow) for escrow in contract.escrows]
+
+
 def get_generation(scope: Scope, last_record: Record | None) -> tuple[ScopeGeneration, bool]:
     """Return the current generation and whether it is revoked, given the scope's last record."""
     if last_record is None:

@@ -37,7 +37,7 @@ class RecordLine(_Line, frozen=True, tag="record"):
 
 
 class EvidenceLine(RecordLine, frozen=True, tag="evidence"):
-    """A ledger record that a release in the following batch depends on."""
+    """A ledger record that a record in the following batch depends on."""
 
 
 class ExportSeal(Struct, frozen=True):

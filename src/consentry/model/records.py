@@ -9,6 +9,8 @@ id, if any, as their subject.
 | `closed/contract/<contract>`             | Empty: its submission lost to another        |
 | `review/<contract>/<run>`                | `ReviewRecord`; open until decided           |
 | `endorsement/<contract>/<user>[/<id>]` * | `EndorsementRecord`                          |
+| `closed/<endorsement key>`               | Empty: renewals omit its conditions          |
+| `closed/<endorsement key>/void`          | Why it lost to a concurrent decision         |
 | `request/<digest>/<n>`                   | Result of the checks of a user's request     |
 | `decision/<contract>/<n>` *              | `DecisionRecord`; n > 0 is a re-evaluation   |
 | `renewal/<contract>/<id>`                | Scopes being added; open until decided       |
@@ -93,6 +95,10 @@ def get_sequence_number(key: str) -> int:
     return int(key.rpartition("/")[2])
 
 
+def get_void_endorsement_key(endorsement_key: str) -> str:
+    return f"closed/{endorsement_key}/void"
+
+
 def get_slot_prefix(contract_id: str) -> str:
     return f"slot/{contract_id}/"
 
@@ -152,6 +158,9 @@ class EndorsementRecord(Struct, frozen=True):
     user: str
     conditions: Conditions
     scopes: tuple[ScopeGeneration, ...] = ()  # Empty in the records of releases up to 0.4.0
+    policy_version: int = 0
+    # The first unrevoked generation of each scope that trust in another escrow would add
+    untrusted_scopes: tuple[ScopeGeneration, ...] = ()
 
 
 class DecisionRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):

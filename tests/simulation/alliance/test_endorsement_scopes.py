@@ -119,20 +119,44 @@ def test_revocation_of_an_untrusted_escrow_blocks_no_later_approval():
     run_simulation(run_scenario())
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="neither the endorsement nor the current policy names the revoked scope",
-)
-def test_revocation_of_a_temporarily_trusted_escrow_voids_the_first_approval():
+async def revoke_temporarily_trusted_escrow(scope, is_reinstated):
+    async with start_workload(0) as workload:
+        world, officer = workload.world, workload.officers[OWNER]
+        await trust_escrows(world, 1, [OTHER_ESCROW])
+        contract_id = await give_first_approval(workload)
+        await trust_escrows(world, 2, ESCROWS)
+        generation = await officer.revoke(scope)
+        if is_reinstated:
+            await officer.reinstate(scope, generation)
+        await trust_escrows(world, 3, [OTHER_ESCROW])
+        info = await give_second_approval(world, contract_id)
+        assert (info.state != "approved", info.decided_by) == (True, (SECOND_OFFICER.name,))
+        info = await approve_contract(world, OWNER, contract_id, None)
+        assert (info.state, info.conditions) == ("approved", LIMIT)
+
+
+@pytest.mark.parametrize("is_reinstated", [False, True])
+@pytest.mark.parametrize("kind", ["escrow", "counterparty"])
+def test_revocation_of_a_temporarily_trusted_escrow_voids_the_first_approval(kind, is_reinstated):
+    run_simulation(revoke_temporarily_trusted_escrow(Scope(kind, ESCROW), is_reinstated))
+    edit = Edit("consent.endorsements:_has_revoked_escrow", "not in checked", "in ()")
+    with apply_mutation([edit]), pytest.raises(AssertionError):
+        run_simulation(revoke_temporarily_trusted_escrow(Scope(kind, ESCROW), is_reinstated))
+
+
+@pytest.mark.parametrize("is_revoked_later", [False, True])
+def test_first_approval_counts_unless_both_trust_and_revocation_follow_it(is_revoked_later):
     async def run_scenario():
         async with start_workload(0) as workload:
             world = workload.world
-            await trust_escrows(world, 1, [ESCROW])
+            await trust_escrows(world, 1, ESCROWS)
+            await revoke_and_reinstate(workload)
+            await trust_escrows(world, 2, [ESCROW])
             contract_id = await give_first_approval(workload)
-            await trust_escrows(world, 2, ESCROWS)
-            await workload.officers[OWNER].revoke(ESCROW_SCOPE)
-            await trust_escrows(world, 3, [ESCROW])
-            return await give_second_approval(world, contract_id)
+            if is_revoked_later:
+                await workload.officers[OWNER].revoke(ESCROW_SCOPE)
+            await trust_escrows(world, 3, [ESCROW] if is_revoked_later else ESCROWS)
+            await trust_escrows(world, 4, [ESCROW])
+            assert (await give_second_approval(world, contract_id)).state == "approved"
 
-    assert run_simulation(run_scenario()).decided_by == (SECOND_OFFICER.name,)
+    run_simulation(run_scenario())

@@ -6,8 +6,9 @@ import pytest
 
 from consentry.consent.audit import AuditLog
 from consentry.ledger.requests import RecordedOutcome
+from consentry.model.consent import Scope
 from consentry.model.contract import Conditions
-from consentry.model.errors import ConflictError
+from consentry.model.errors import ConflictError, RefusedError
 from tests.simulation.alliance.scenarios import start_workload
 from tests.simulation.alliance.test_conditions import LIMIT, call_service
 from tests.simulation.alliance.test_delegation import submit_draft
@@ -128,9 +129,6 @@ def delay_calls(function, event):
     return call_after_event
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the audit trail ignores an endorsement's closure"
-)
 def test_refused_approval_leaves_no_endorsement_in_the_audit_trail():
     async def run_scenario():
         async with start_workload(0) as workload:
@@ -146,9 +144,6 @@ def test_refused_approval_leaves_no_endorsement_in_the_audit_trail():
     assert (SECOND_OFFICER.name in endorsers) != is_refused
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a renewal has no guard on an endorsement's closure"
-)
 def test_refused_approval_adds_no_condition_to_a_concurrent_renewal():
     async def run_scenario():
         async with start_workload(0) as workload:
@@ -168,3 +163,53 @@ def test_refused_approval_adds_no_condition_to_a_concurrent_renewal():
 
     is_refused, conditions = run_simulation(run_scenario())
     assert conditions == (Conditions() if is_refused else LIMIT)
+    edit = Edit("consent.decisions:Decisions.settle_renewals", "decision.officers", "True")
+    with apply_mutation([edit]):
+        assert run_simulation(run_scenario()) == (True, LIMIT)
+
+
+async def list_audited_users(machine, kind):
+    call = AuditLog(None, machine.ledger, None).list_records(OFFICER, kind=kind)
+    return [record.user for record in await machine.process.create_task(call)]
+
+
+@pytest.mark.parametrize("is_renewed", [False, True])
+def test_endorsement_is_void_only_if_its_approval_is_refused(is_renewed):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            [machine] = workload.world.list_machines(OWNER)
+            analyst, resume_approval = await start_losing_approval(workload, is_by_rule=True)
+            if is_renewed:  # The renewal includes the endorsement.
+                await workload.officers[OWNER].apply_policy(INITIAL_POLICY)
+                assert await analyst.fetch_result(REQUESTER)
+            assert await resume_approval() != is_renewed
+            for kind, count in [("endorsement", is_renewed), ("void_endorsement", not is_renewed)]:
+                assert await list_audited_users(machine, kind) == [SECOND_OFFICER.name] * count
+            assert len(await list_audited_users(machine, "approval")) == 1 + is_renewed
+
+    run_simulation(run_scenario())
+
+
+def test_approval_of_a_rule_approved_contract_is_audited_once_unless_refused():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            [machine] = workload.world.list_machines(OWNER)
+            analyst = await workload.run_analysis(workload.create_draft(), 0)
+            contract_id, reviews = analyst.status.contract_id, machine.services.reviews
+
+            def approve_contract(user, conditions=None):
+                return machine.process.create_task(reviews.approve(user, contract_id, conditions))
+
+            with pytest.raises(ConflictError):
+                await approve_contract(SECOND_OFFICER, LIMIT)
+            for _ in range(2):
+                [author] = (await approve_contract(OFFICER)).decided_by
+                assert author.startswith("rule:")
+            await workload.officers[OWNER].apply_policy(INITIAL_POLICY)
+            assert await analyst.fetch_result(REQUESTER)
+            await workload.officers[OWNER].revoke(Scope("contract", contract_id))
+            with pytest.raises(RefusedError):
+                await approve_contract(SECOND_OFFICER)
+            assert await list_audited_users(machine, "endorsement") == [OFFICER.name]
+
+    run_simulation(run_scenario())

@@ -27,6 +27,7 @@ const KINDS = [
   "approval",
   "rejection",
   "endorsement",
+  "void_endorsement",
   "permit",
   "revocation",
   "revocation_acknowledgment",
