@@ -292,3 +292,32 @@ def test_new_member_reopens_no_revocation_that_0_4_0_acknowledged_after_a_restor
             return [item.state for item in statuses]
 
     assert run_simulation(run_scenario()) == ["acknowledged"] * 2
+
+
+def test_adding_a_member_that_a_restore_lost_reopens_an_earlier_revocation():
+    async def run_scenario():
+        async with start_workload(0, [OWNER]) as workload:
+            world, officer = workload.world, workload.officers[OWNER]
+            machine, gateway = world.list_machines(OWNER)[1], get_machine(workload, REQUESTER)
+            await remove_members(machine, REQUESTER)
+            await officer.revoke(SCOPE)
+            await asyncio.sleep(30)
+            snapshot = take_snapshot(world, OWNER)
+            await add_member(machine, REQUESTER)
+            await officer.reinstate(SCOPE, 0)
+            fetch = await open_fetch(
+                workload, await workload.run_analysis(workload.create_draft(), 0)
+            )
+            gateway.pause()
+            await force_recovery(snapshot)
+            await asyncio.sleep(60)
+            await end_hold(world, OWNER)
+            await add_member(machine, REQUESTER)  # To the restored ledger, it is a new member.
+            [status] = await list_revocations(machine)
+            assert (status.state, fetch.is_closed) == ("recorded", False)
+            gateway.resume()
+            await asyncio.sleep(30)
+            [status] = await list_revocations(machine)
+            assert (status.state, fetch.is_closed) == ("acknowledged", True)
+
+    run_simulation(run_scenario())
