@@ -4,6 +4,7 @@ import json
 import ssl
 import time
 import urllib.request
+from contextlib import ExitStack
 from urllib.error import HTTPError
 
 import pytest
@@ -12,7 +13,7 @@ from msgspec.structs import replace
 from consentry import connect
 from consentry.client.profile import load_profile
 from consentry.ledger.paxos import ABANDONED_SECONDS
-from consentry.model.errors import InvalidContractError, NotFoundError
+from consentry.model.errors import AuthenticationError, InvalidContractError, NotFoundError
 from tests.faults.harness.proposal import REVIEW_PURPOSE
 from tests.faults.harness.users import repeat_call
 from tests.faults.scenarios import (
@@ -107,12 +108,6 @@ def test_copy_of_an_approval_that_took_effect_is_not_refused_after_a_revocation(
 
 def test_submission_refused_after_a_roster_change_starts_no_run(testbed, users, executor):
     """Node 0 accepts its copy and votes for the run. It reaches its peers after the refusal."""
-    # Node 0 does not vote if its lease of the token ends before the peers have changed the roster.
-    assert any(check_refused_submission(testbed, users, executor) for _ in range(4))
-
-
-def check_refused_submission(testbed, users, executor):
-    """Assert that no run starts, and return whether node 0 had voted for one."""
     proposal = users.create_proposal(REQUESTER, OWNERS, [ESCROW])
     first_node, *peers = testbed.list_nodes(REQUESTER)
     profile = load_profile(testbed.alliance.get_profile_path(REQUESTER, "admin"))
@@ -121,16 +116,41 @@ def check_refused_submission(testbed, users, executor):
         connect(testbed.alliance.get_profile_path(REQUESTER)) as analyst,
     ):
         entries = [entry for entry in admin.get_roster().entries if entry.member.name == OWNER]
-        analyst.explain(proposal.create_contract())  # Node 0 caches the catalogs
-        analyst.list_runs()  # and renews the token's lease.
-        with testbed.stall_traffic([first_node], peers), testbed.stall_traffic(peers, [first_node]):
-            removal = executor.submit(admin.remove_member, OWNER)  # It outlasts the lease
-            wait_until(lambda: entries[0] not in admin.get_roster().entries, "the removal")
+        with ExitStack() as partition:
+            with testbed.suspend_requests(peers, "submission"):
+                with testbed.suspend_requests([first_node], "run_vote"):
+                    submission = executor.submit(analyst.submit, proposal.create_contract())
+                    wait_until(
+                        lambda: testbed.has_reached_breakpoint(first_node, "run_vote"),
+                        "the intent of node 0, which needs a majority",
+                    )
+                    partition.enter_context(testbed.stall_traffic([first_node], peers))
+                    partition.enter_context(testbed.stall_traffic(peers, [first_node]))
+                # The key is the title of its vote. The intent does not contain it.
+                wait_until(lambda: testbed.has_written(first_node, proposal.key), "the vote")
+                admin.remove_member(OWNER)
             with pytest.raises(InvalidContractError, match="not in the roster"):
-                analyst.submit(proposal.create_contract())
-            removal.result()
-            has_voted = testbed.has_written(first_node, proposal.key)  # The title of its vote
+                submission.result()
         admin.add_members(entries)
         time.sleep(2 * ABANDONED_SECONDS + STALL_SECONDS)  # Node 0 completes its decision
         assert proposal.key not in [run.status.title for run in analyst.list_runs()]
-    return has_voted
+
+
+def test_submission_that_passed_its_last_token_check_starts_no_run_after_the_revocation(
+    testbed, users, executor
+):
+    proposal = users.create_proposal(REQUESTER, OWNERS, [ESCROW])
+    first_node, admin = f"{REQUESTER}/0", testbed.alliance.connect(REQUESTER, "admin")
+    issued = admin.create_token("analyst", ["analyst"])
+    profile = load_profile(testbed.alliance.get_profile_path(REQUESTER))
+    with connect(replace(profile, urls=profile.urls[:1], token=issued.token)) as analyst:
+        with testbed.suspend_requests([first_node], "run_vote"):
+            submission = executor.submit(analyst.submit, proposal.create_contract())
+            wait_until(
+                lambda: testbed.has_reached_breakpoint(first_node, "run_vote"), "the token check"
+            )
+            admin.revoke_token(issued.info.token_id)
+        with pytest.raises(AuthenticationError):
+            submission.result()
+    runs = testbed.alliance.connect(REQUESTER).list_runs()
+    assert proposal.key not in [run.status.title for run in runs]

@@ -1,4 +1,4 @@
-"""Orders a user's writes, other than submissions, before the revocation of its token.
+"""Orders each write of a user before the revocation of its token.
 
 A node can pause between a check of the token and its write. So it first stores an *intent*, then
 checks the token, and then commits the intent under a write-once key. Once no check can pass any
@@ -27,6 +27,9 @@ class Write(Struct, frozen=True, array_like=True):
 
     records: tuple[Record, ...]  # Each is proposed only if its predecessor was chosen.
     appends: tuple[Record, ...] = ()  # See `Ledger.decide`
+    # Whether `records` take the keys of the user's write in order to prevent it. That is always
+    # safe, so it needs no commit.
+    is_barrier: bool = False
 
 
 class _Intent(Struct, frozen=True, array_like=True):
@@ -47,7 +50,7 @@ class Intents:
         value = encode(_Intent(token_id, write))
         await self._ledger.append([Record(key, value, self._environment.get_time(), INTENT_GROUP)])
         await check_token()
-        if not await self._decide_commit(key, True):
+        if not write.is_barrier and not await self._decide_commit(key, True):
             await check_token()
             raise UnavailableError(f"node {self._environment.node} was too slow to start its write")
         return self._create_closure(key)
@@ -78,7 +81,7 @@ class Intents:
 
     async def _settle_intent(self, intent: Record) -> None:
         write = decode(intent.value, _Intent).write
-        if await self._decide_commit(intent.key, False):
+        if write.is_barrier or await self._decide_commit(intent.key, False):
             for record in write.records:
                 chosen = await self._ledger.decide([record], write.appends)
                 await self._ledger.append(chosen)

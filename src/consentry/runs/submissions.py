@@ -14,10 +14,12 @@ from msgspec.structs import replace
 
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.resources import Resources
+from consentry.ledger.intents import Write
 from consentry.ledger.interface import Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.errors import (
+    AuthenticationError,
     ConflictError,
     ConsentryError,
     UnavailableError,
@@ -84,10 +86,14 @@ class Submissions:
                         )
                         await self._pacer.wait_for_turn(submission.user.name)
                         proposal = await _create_proposal(submission, get_contract)
-                    await submission.outcome.check_token()
-                    record, is_new = await self._decide_run(
-                        submission, run_id, proposal, get_time() - started_at
-                    )
+                    try:
+                        await submission.outcome.check_token()
+                        record, is_new = await self._decide_run(
+                            submission, run_id, proposal, get_time() - started_at
+                        )
+                    except AuthenticationError:
+                        await self._discard_proposal(submission, proposal)
+                        raise
                 if record.group == RUN_GROUP:
                     if not is_new:
                         await self._discard_proposal(submission, proposal)
@@ -129,6 +135,10 @@ class Submissions:
             record = resources.create_record(key, proposal)
             (chosen,) = await resources.ledger.decide([record])
             return chosen, chosen == record
+        # No copy has this refusal's `request_id`, so each would move on to the next run id.
+        barrier = RefusedSubmission(None, UnavailableError("its node was silent").to_info())
+        write = Write((resources.create_record(key, barrier),), is_barrier=True)
+        await submission.outcome.authorize_write(write)
         run = RunRecord(
             run_id,
             proposal.contract_id,

@@ -344,6 +344,15 @@ class Testbed:
         """Block each `fsync` and `fdatasync` of the ledger's log, parts and results."""
         return self._write_control_files(nodes, "hang_syncs")
 
+    def suspend_requests(self, nodes, breakpoint_name):
+        """Suspend the requests that reach `submission` or `run_vote`. The nodes keep running."""
+        for node in nodes:
+            (self._control_root / node / f"reached_{breakpoint_name}").unlink(missing_ok=True)
+        return self._write_control_files(nodes, f"suspend_{breakpoint_name}")
+
+    def has_reached_breakpoint(self, node, breakpoint_name):
+        return (self._control_root / node / f"reached_{breakpoint_name}").exists()
+
     def hide_host_load(self):
         """Keep other work on this machine from deciding which escrow gets a run."""
         return self._write_control_files(self.nodes, "hide_load")

@@ -144,12 +144,13 @@ MEMBERS = {
     prepare_approval: OWNER,
     prepare_hold_end: OWNER,
     prepare_cancellation: REQUESTER,
+    prepare_submission: REQUESTER,
 }
 
 
 async def pause_request(prepare_request, directory, pause_index, is_revoked=True):
     """Return whether the request has reached the step with `pause_index`."""
-    member = MEMBERS.get(prepare_request, REQUESTER)
+    member = MEMBERS[prepare_request]
     async with start_workload(0, [member]) as workload:
         send_request, read_effect = await prepare_request(workload)
         paused, other, _ = workload.world.list_machines(member)
@@ -191,17 +192,12 @@ def pause_at_each_step(prepare_request, directory, is_revoked=True):
             return
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a submission stores no intent")
-def test_no_submission_follows_the_revocation_of_its_token(tmp_path):
-    run_simulation(pause_request(prepare_submission, tmp_path, 0))
-
-
 @pytest.mark.parametrize("prepare_request", MEMBERS)
 def test_no_write_follows_the_revocation_of_its_token(prepare_request, tmp_path):
     pause_at_each_step(prepare_request, tmp_path)
 
 
-@pytest.mark.parametrize("prepare_request", [prepare_policy, prepare_cancellation])
+@pytest.mark.parametrize("prepare_request", [prepare_policy, prepare_submission])
 def test_other_nodes_settle_the_intent_of_a_silent_node(prepare_request, tmp_path):
     pause_at_each_step(prepare_request, tmp_path, is_revoked=False)
 

@@ -2,11 +2,13 @@
 
 The hooks also make a node archive early, and report that an officer's request waits for a contract.
 A test that expects one of several escrows can hide the machine's load, which they all share.
+A test can also suspend a node's submissions before their checks, or before the vote for their run.
 
 Python imports this from PYTHONPATH. It acts only in the processes that the supervisor forks, which
 read their control files from `<alliance>/faults/<bank>/<index>/`.
 """
 
+import asyncio
 import errno
 import os
 import socket
@@ -82,6 +84,31 @@ def _report_contract_waits():
     Reviews._wait_for_contract = report_and_wait
 
 
+async def _wait_at_breakpoint(name):
+    while _find_control_path(f"suspend_{name}").exists():
+        _find_control_path(f"reached_{name}").touch()
+        await asyncio.sleep(_POLL_SECONDS / 10)
+
+
+def _add_submission_breakpoints():
+    from consentry.ledger.paxos import Proposer
+    from consentry.runs.open_runs import RUN_GROUP
+    from consentry.runs.submissions import Submissions
+
+    start_run, decide = Submissions.start_run, Proposer.decide
+
+    async def wait_and_start_run(*arguments):
+        await _wait_at_breakpoint("submission")
+        return await start_run(*arguments)
+
+    async def wait_and_decide(proposer, proposals, appends):
+        if any(record.group == RUN_GROUP for record in proposals):
+            await _wait_at_breakpoint("run_vote")
+        return await decide(proposer, proposals, appends)
+
+    Submissions.start_run, Proposer.decide = wait_and_start_run, wait_and_decide
+
+
 def _allow_hiding_host_load():
     from consentry.runtime import cpu
 
@@ -109,5 +136,6 @@ if "consentry.devtools.supervisor" in sys.orig_argv:
     _allow_hiding_host_load()
     _report_events()
     _report_contract_waits()
+    _add_submission_breakpoints()
     if age_text := os.environ.get("CONSENTRY_FAULTS_ARCHIVE_AGE"):
         _archive_early(float(age_text))
