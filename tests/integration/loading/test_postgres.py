@@ -315,16 +315,43 @@ def test_type_that_an_output_setting_affects_is_refused_only_if_it_is_read(inexa
     assert convert(source, columns=["id"]) == {"id": ("INTEGER", ["1"])}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/postgres_text_follows_settings.md"
-)
 @pytest.mark.parametrize(
-    ("setting", "sql", "expected"),
+    ("sql", "expected"),
     [
-        ("extra_float_digits%3D0", "to_jsonb(12345.67::real)", "12345.67"),
-        ("IntervalStyle%3Diso_8601", "ARRAY[INTERVAL '1 hour']", "{01:00:00}"),
+        ("to_jsonb(12345.67::real)", "12345.67"),
+        ("to_jsonb(12345678::real)", "12345678"),
+        ("ARRAY[json_build_array(12345.67::real)]", "{[12345.67]}"),
     ],
 )
-def test_json_and_interval_text_is_independent_of_settings(uri, setting, sql, expected):
-    source = PostgresSource(f"{uri}&options=-c{setting}", query=f"SELECT {sql} AS v")
-    assert convert(source)["v"][1] == [expected]
+def test_json_that_the_server_rounds_loads_only_with_all_digits(uri, inexact_uri, sql, expected):
+    query = f"SELECT {sql} AS v"
+    with pytest.raises(InvalidRequestError, match=r"column 'v'.*PGOPTIONS=-cextra_float_digits=3"):
+        convert(PostgresSource(inexact_uri, query=query))
+    exact_uri = uri + "&options=-cextra_float_digits%3D3"
+    assert convert(PostgresSource(exact_uri, query=query))["v"][1] == [expected]
+
+
+def test_json_that_the_server_does_not_round_is_loaded(inexact_uri):
+    query = (
+        "SELECT '12345.67'::jsonb AS a, to_json(1.5::real) AS b, NULL::json AS c, "
+        "12345.67::real::text AS d"
+    )
+    columns = convert(PostgresSource(inexact_uri, query=query)).values()
+    assert [values[0] for _, values in columns] == ["12345.67", "1.5", None, "12345.7"]
+
+
+@pytest.mark.parametrize(
+    ("style", "text_format"),
+    [("iso_8601", "PT{}H"), ("sql_standard", "{}:00:00"), ("postgres_verbose", "@ {} hours")],
+)
+def test_interval_style_applies_only_to_the_casts_of_a_query(uri, style, text_format):
+    query = (
+        "SELECT ARRAY[span] AS a, span::text AS b, CASE WHEN n <> 3 THEN ROW(span) END AS c, "
+        "ROW(span::text) AS d FROM generate_series(2, 4) n, "
+        "LATERAL (SELECT n * INTERVAL '1 hour' AS span) s WHERE span::text NOT LIKE '0%'"
+    )
+    actual = convert(PostgresSource(f"{uri}&options=-cIntervalStyle%3D{style}", query=query))
+    expected_texts = [text_format.format(hours) for hours in (2, 3, 4)]
+    assert actual["a"][1] == ["{02:00:00}", "{03:00:00}", "{04:00:00}"]
+    assert actual["b"][1] == [text.strip('(")') for text in actual["d"][1]] == expected_texts
+    assert actual["c"][1] == ["(02:00:00)", None, "(04:00:00)"]

@@ -83,7 +83,7 @@ def open_postgres(workspace: Workspace, source: PostgresSource) -> Source:
 def _read_source(workspace: Workspace, source: PostgresSource) -> Source:
     try:
         with postgresql.connect(source.uri) as connection, connection.cursor() as cursor:
-            cursor.execute("SET TRANSACTION READ ONLY")
+            cursor.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY")
             cursor.execute("SET LOCAL client_encoding = 'UTF8'")
             cursor.execute("SET LOCAL standard_conforming_strings = on")
             if not _is_query(cursor, source):  # These settings could change the result of a query.
@@ -96,7 +96,8 @@ def _read_source(workspace: Workspace, source: PostgresSource) -> Source:
             columns = [f"c{index}" for index in range(len(names))]
             relation = f"{query} AS q({', '.join(columns)})"
             types = _get_types(cursor, relation, columns)
-            problems = _find_output_problems(cursor, types)
+            problems = _find_output_problems(cursor, relation, types)
+            relation = _format_nested_intervals(cursor, relation, columns, types)
             expressions = map(_get_expression, columns, names, types)
             cursor.execute(f"SELECT {', '.join(expressions)} FROM {relation}")
             rows = open_stream(workspace, cursor.fetch_record_batch())
@@ -158,7 +159,7 @@ def _get_types(cursor: Any, relation: str, columns: list[str]) -> tuple[str, ...
     return tuple(cursor.fetchone())
 
 
-def _find_output_problems(cursor: Any, types: tuple[str, ...]) -> dict[int, str]:
+def _find_output_problems(cursor: Any, relation: str, types: tuple[str, ...]) -> dict[int, str]:
     """Describe, by index, each column whose text a setting would round or reorder."""
     problems = {}
     for setting, value, pattern, affected_types in _OUTPUT_SETTINGS:
@@ -167,16 +168,67 @@ def _find_output_problems(cursor: Any, types: tuple[str, ...]) -> dict[int, str]
             continue
         # A startup option also replaces DateStyle's second part, the order of day and month.
         option = ",".join([f"-c{setting}={value}", *current_value.split(", ")[1:]])
-        for index, type_name in enumerate(types):
-            if type_name in _NATIVE_TYPES | _DATE_TYPES:
-                continue
+        indexes = _list_affected_indexes(cursor, types, affected_types)
+        if setting == "extra_float_digits":
+            indexes += _list_rounded_json_indexes(cursor, relation, types, current_value)
+        for index in indexes:
+            problems[index] = (
+                f"the server's {setting} may change the text of {types[index]}. "
+                f"Set PGOPTIONS={option}, which also applies to casts in a query or view"
+            )
+    return problems
+
+
+def _list_affected_indexes(
+    cursor: Any, types: tuple[str, ...], affected_types: set[str]
+) -> list[int]:
+    """Return the index of each type that loads as text and contains one of `affected_types`."""
+    indexes = []
+    for index, type_name in enumerate(types):
+        if type_name not in _NATIVE_TYPES | _DATE_TYPES:
             cursor.execute(_NESTED_TYPES_QUERY, (type_name,))
             if any(name in affected_types for (name,) in cursor.fetchall()):
-                problems[index] = (
-                    f"the server's {setting} may change the text of {type_name}. "
-                    f"Set PGOPTIONS={option}, which also applies to casts in a query or view"
-                )
-    return problems
+                indexes.append(index)
+    return indexes
+
+
+def _list_rounded_json_indexes(
+    cursor: Any, relation: str, types: tuple[str, ...], extra_float_digits: str
+) -> list[int]:
+    """Compare checksums under both settings, as no type distinguishes stored from computed JSON."""
+    if not (indexes := _list_affected_indexes(cursor, types, {"json", "jsonb"})):
+        return []
+    sums = ", ".join(f"sum(hashtext(c{index}::text)) AS c{index}" for index in indexes)
+    checksums = []
+    for value in ("3", extra_float_digits):
+        cursor.execute(f"SET LOCAL extra_float_digits = {quote_literal(value)}")
+        cursor.execute(f"SELECT {sums} FROM {relation}")
+        checksums.append(cursor.fetchall()[0])
+    return [
+        index for index, exact, actual in zip(indexes, *checksums, strict=True) if exact != actual
+    ]
+
+
+def _format_nested_intervals(
+    cursor: Any, relation: str, columns: list[str], types: tuple[str, ...]
+) -> str:
+    """Return `relation`, with each array, range or record of intervals in the default style.
+
+    The style changes only around each cast, so `relation` is evaluated under the server's.
+    """
+    cursor.execute("SELECT current_setting('IntervalStyle')")
+    if (style := cursor.fetchone()[0]) == "postgres":
+        return relation
+    if not (indexes := _list_affected_indexes(cursor, types, {"interval", "record"})):
+        return relation
+    for value in ("postgres", style):  # `OFFSET 0` prevents the merging of the three levels.
+        condition = f"set_config('IntervalStyle', {quote_literal(value)}, true) IS NOT NULL"
+        items = (
+            f"CASE WHEN {condition} THEN {name}::text END AS {name}" if index in indexes else name
+            for index, name in enumerate(columns)
+        )
+        relation = f"(SELECT {', '.join(items)} FROM (SELECT * FROM {relation} OFFSET 0) q) q"
+    return relation
 
 
 def _get_expression(column: str, name: str, type_name: str) -> str:
