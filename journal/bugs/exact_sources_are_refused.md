@@ -1,14 +1,14 @@
 # Some sources that would load exactly are refused (partly open)
 
 - **Found by:** a model-run test of the loading fixes.
-- **Symptom:** Fixed: a DuckDB relation's `TIMETZ` or `BIT` column of only NULL, and dictionaries with bytes keys and
-  lists. Open: a relation's `TIMETZ` with the offset `+00`; its struct with a `UHUGEINT` and a negative 128-bit field;
+- **Symptom:** Fixed: a DuckDB relation's `TIMETZ` or `BIT` column of only NULL, its `TIMETZ` with the offset `+00`, its
+  struct with a `UHUGEINT` and a negative 128-bit field, and dictionaries with bytes keys and lists. Open:
   merchants named Total whose values equal sums, in adjacent rows, or in a first row as its first cell or a whole cell.
-- **Cause:** The checks ignored NULL counts and bytes keys. The Arrow export has no offset, and one lower bound applies
+- **Cause:** The checks ignored NULL counts and bytes keys. The Arrow export has no offset, and one lower bound applied
   to all fields of a column. The merchants look exactly like total rows.
-- **Fix:** Columns of only NULL are not checked, and fields are also found by bytes keys. For the open cases, use
-  `arrow_lossless_conversion` or a cast for a relation, and the option that the error names for a file.
-- **Cost:** None.
+- **Fix:** Columns of only NULL are not checked, and fields are also found by bytes keys. Each 128-bit field has its own
+  bound. A relation with a `TIMETZ` gets a column that flags other offsets than `+00`; without one it loads as `TIME`, as
+  in 0.4.0. For the merchants, use the option that the error names.
+- **Cost:** One cast to text for each value with a `TIMETZ`.
 - **Test:** `tests/unit/loading/test_false_refusals.py` (expected failures for the open cases)
-- **Failed attempts:** None built. Reading the offsets needs a second execution of the relation, which may have consumed
-  a stream. A bound per field needs a traversal of both type trees, and was left out.
+- **Failed attempts:** Projecting the relation's columns by position (`#3`) read another column after a join with `USING`.

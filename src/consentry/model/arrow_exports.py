@@ -3,7 +3,7 @@
 The node process must not import this module.
 """
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from typing import Any
 
 import numpy
@@ -57,8 +57,13 @@ def find_polars_problems(frame: Any) -> dict[int, str]:
     return dict.fromkeys(indexes, "Polars exports only the addresses of Python objects")
 
 
-def find_relation_problems(table: pyarrow.Table, sql_types: list[Any]) -> dict[int, str]:
-    """`table` is the export of a DuckDB relation, whose columns had `sql_types`."""
+def find_relation_problems(
+    table: pyarrow.Table, sql_types: list[Any], utc_indexes: Collection[int] = ()
+) -> dict[int, str]:
+    """`table` is the export of a DuckDB relation, whose columns had `sql_types`.
+
+    In the columns at `utc_indexes`, each TIMETZ had the offset 0.
+    """
     problems = {}
     for index, (column, sql_type) in enumerate(zip(table.columns, sql_types, strict=True)):
         if column.null_count == len(column):
@@ -66,14 +71,19 @@ def find_relation_problems(table: pyarrow.Table, sql_types: list[Any]) -> dict[i
         arrays = [array for chunk in column.chunks for array in _iter_all_arrays(chunk)]
         # With `arrow_lossless_conversion`, DuckDB exports these as opaque types.
         opaque_names = {getattr(array.type, "type_name", "") for array in arrays}
-        type_ids = _list_type_ids(sql_type) - opaque_names
-        minimum = 0 if "uhugeint" in type_ids else -_DECIMAL_MAX
+        types = [item for item in _iter_types(sql_type) if _get_type_id(item) not in opaque_names]
+        type_ids = set(map(_get_type_id, types)) - ({"time_tz"} if index in utc_indexes else set())
         if type_ids & {"time_tz", "bit", "variant"} or (
             type_ids & {"hugeint", "uhugeint"}
-            and any(_exceeds_decimal_range(array, minimum) for array in arrays)
+            and any(_has_overflow(chunk, types) for chunk in column.chunks)
         ):
             problems[index] = f"DuckDB's export of {sql_type} to Arrow changes its values"
     return problems
+
+
+def has_time_offsets(sql_type: Any) -> bool:
+    """Return whether `sql_type` is or contains TIMETZ."""
+    return "time_tz" in map(_get_type_id, _iter_types(sql_type))
 
 
 def _iter_all_arrays(root: pyarrow.Array) -> Iterator[pyarrow.Array]:
@@ -84,17 +94,30 @@ def _iter_all_arrays(root: pyarrow.Array) -> Iterator[pyarrow.Array]:
                 yield from _iter_all_arrays(array.field(index))
 
 
-def _exceeds_decimal_range(array: pyarrow.Array, minimum: int) -> bool:
-    """A 128-bit integer is exported as DECIMAL(38,0), with the same bits."""
-    if array.type != pyarrow.decimal128(38, 0) or array.null_count == len(array):
-        return False
-    bounds = pyarrow.compute.min_max(array).as_py()
-    return bool(bounds["min"] < minimum or bounds["max"] > _DECIMAL_MAX)
+def _has_overflow(chunk: pyarrow.Array, sql_types: list[Any]) -> bool:
+    """A 128-bit integer is exported as DECIMAL(38,0), with the same bits.
+
+    `sql_types` and the arrays of `chunk` are both in preorder.
+    """
+    type_ids = (item.id for item in sql_types if item.id in ("decimal", "hugeint", "uhugeint"))
+    arrays = (item for item in _iter_all_arrays(chunk) if pyarrow.types.is_decimal(item.type))
+    for array, type_id in zip(arrays, type_ids, strict=True):
+        if type_id == "decimal" or array.null_count == len(array):
+            continue
+        bounds = pyarrow.compute.min_max(array).as_py()
+        minimum = 0 if type_id == "uhugeint" else -_DECIMAL_MAX
+        if bounds["min"] < minimum or bounds["max"] > _DECIMAL_MAX:
+            return True
+    return False
 
 
-def _list_type_ids(sql_type: Any) -> set[str]:
-    is_nested = sql_type.id in ("list", "array", "map", "struct", "union")
-    children = [child for _, child in sql_type.children] if is_nested else []
-    type_id = "time_tz" if sql_type.id == "time with time zone" else sql_type.id  # As in Arrow
-    # An array's size is among its children.
-    return {type_id}.union(*(_list_type_ids(c) for c in children if not isinstance(c, int)))
+def _iter_types(sql_type: Any) -> Iterator[Any]:
+    yield sql_type
+    if sql_type.id in ("list", "array", "map", "struct", "tuple", "union"):
+        for _, child in sql_type.children:
+            if not isinstance(child, int):  # An array's size is among its children.
+                yield from _iter_types(child)
+
+
+def _get_type_id(sql_type: Any) -> str:
+    return "time_tz" if sql_type.id == "time with time zone" else str(sql_type.id)  # As in Arrow

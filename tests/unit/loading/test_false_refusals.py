@@ -4,6 +4,7 @@ from datetime import date
 
 import duckdb
 import pandas as pd
+import pyarrow as pa
 import pytest
 
 from consentry.model.errors import InvalidRequestError
@@ -63,11 +64,30 @@ def test_dictionary_with_bytes_keys_is_loaded_and_checked():
         convert(pd.DataFrame({"v": [{b"a": [date(2026, 1, 13), 5]}]}))
 
 
-@expect_refusal
-@pytest.mark.parametrize("sql", ["'10:00:00+00'::TIMETZ", "{'a': 5::UHUGEINT, 'b': -1::HUGEINT}"])
-def test_relation_with_an_exact_export_is_loaded(sql):
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [
+        ("'10:00:00+00'::TIMETZ", "10:00:00"),
+        ("['10:00:00.5+00'::TIMETZ, NULL]", "['10:00:00.5', NULL]"),
+        ("{'a': 5::UHUGEINT, 'b': -1::HUGEINT}", "{'a': 5, 'b': -1}"),
+        ("{'a': -1::DECIMAL(38), 'b': [5::UHUGEINT]}", "{'a': -1, 'b': [5]}"),
+    ],
+)
+def test_relation_with_an_exact_export_is_loaded(sql, expected):
     with duckdb.connect() as connection:
-        assert len(load_values(connection.sql(f"SELECT {sql} AS v"))) == 1
+        assert load_values(connection.sql(f"SELECT {sql} AS v")) == [expected]
+
+
+def test_joined_and_sorted_stream_with_a_timetz_keeps_its_rows():
+    with duckdb.connect() as connection:
+        stream = connection.from_arrow(pa.table({"id": [1, 2], "amount": [7, 8]}).to_reader())
+        times = connection.sql("SELECT id, '10:00:00+00'::TIMETZ AS v FROM range(3) t(id)")
+        actual = convert(times.set_alias("a").join(stream.set_alias("b"), "id").order("id DESC"))
+    assert {name: values for name, (_, values) in actual.items()} == {
+        "id": ["2", "1"],
+        "v": ["10:00:00", "10:00:00"],
+        "amount": ["8", "7"],
+    }
 
 
 @expect_refusal

@@ -13,15 +13,21 @@ from consentry.model.arrow_exports import (
     check_inferred_column,
     find_polars_problems,
     find_relation_problems,
+    has_time_offsets,
     normalize_frame,
 )
 from consentry.model.errors import InvalidRequestError
+from consentry.model.sql import quote_identifier
+
+_NONZERO_OFFSET_PATTERN = r":\d\d(\.\d+)?[+-]([1-9]|0[1-9]|00:)"  # In the text of a TIMETZ
 
 
 def open_frame(workspace: Workspace, data: Any) -> Source:
     problems: dict[int, str] = {}
     valueless_indexes: frozenset[int] = frozenset()
     named_level_indexes: frozenset[int] = frozenset()
+    sql_types = data.types if isinstance(data, duckdb.DuckDBPyRelation) else []
+    offset_indexes = _list_offset_indexes(data) if sql_types else []
     pandas, polars = sys.modules.get("pandas"), sys.modules.get("polars")  # Both are optional.
     try:
         if pandas and isinstance(data, pandas.DataFrame):
@@ -37,14 +43,19 @@ def open_frame(workspace: Workspace, data: Any) -> Source:
             data, problems = _export_pandas_frame(data)
         elif polars and isinstance(data, polars.DataFrame):
             problems = find_polars_problems(data)
+        elif offset_indexes:
+            data = _append_offset_flags(data, offset_indexes)
         reader = pyarrow.RecordBatchReader.from_stream(data)
     except (TypeError, ValueError, OverflowError) as error:
         cause = "; ".join(map(str, error.args))
         raise InvalidRequestError(f"cannot read the data: {cause}") from error
     table = spool_stream(workspace, reader)
+    if sql_types:
+        flags = zip(offset_indexes, table.columns[len(sql_types) :], strict=True)
+        utc_indexes = [index for index, column in flags if column.null_count == len(column)]
+        table = table.select(range(len(sql_types)))
+        problems = find_relation_problems(table, sql_types, utc_indexes)
     source = open_table(workspace, table)
-    if isinstance(data, duckdb.DuckDBPyRelation):
-        problems = find_relation_problems(table, data.types)
     return replace(
         source,
         problems={**source.problems, **problems},
@@ -52,6 +63,25 @@ def open_frame(workspace: Workspace, data: Any) -> Source:
         is_stream=True,
         named_level_indexes=named_level_indexes,
     )
+
+
+def _list_offset_indexes(relation: Any) -> list[int]:
+    """Return the index of each column with a TIMETZ, or none if a name would be ambiguous."""
+    if len({name.lower() for name in relation.columns}) < len(relation.columns):
+        return []
+    return [index for index, sql_type in enumerate(relation.types) if has_time_offsets(sql_type)]
+
+
+def _append_offset_flags(relation: Any, indexes: list[int]) -> Any:
+    """Append a column per index, which is NULL unless the export would drop a TIMETZ offset.
+
+    A second execution cannot find these, as `relation` may be volatile or consume a stream.
+    """
+    flags = (
+        f"CASE WHEN regexp_matches({name}::VARCHAR, '{_NONZERO_OFFSET_PATTERN}') THEN 1 END"
+        for name in (quote_identifier(relation.columns[index]) for index in indexes)
+    )
+    return relation.project(", ".join(["*", *flags]))
 
 
 def _remove_copied_levels(frame: Any) -> Any:
