@@ -6,10 +6,8 @@
 - **Cause:** The check compared column uses after adding or dropping the names of the owner's table columns, and knew no
   other names.
 - **Fix:** `planner/name_bindings.py` resolves each name and position in DuckDB's order of scopes, as if the tables of
-  the requester and the recipients could have any column. A second possible binding goes to review. Still open: in `id
-  IN (SELECT id FROM t)` and its join forms, the binding to `t` is approved and the outer one is not, whichever the
-  officer saw. Likewise, a qualifier is approved as a table alias and not as a STRUCT column. Tables of other owners
-  count as fixed.
+  the requester and the recipients could have any column. A second possible binding goes to review. For the forms that
+  this left open, see [the next fix](catalog_change_rebinds_template_name.md).
 - **Cost:** More templates go to review although no table changed, such as one with an alias in `GROUP BY` or `QUALIFY`
   beside a requester's table.
 - **Test:** `tests/unit/planner/test_name_bindings.py`

@@ -111,9 +111,18 @@ class _Resolver:
         )
         having = None if has_variable_keys else query["having"]
         operands = iter_nodes(having, lambda node: "cte_map" in node or _is_call(node))
+        # Elsewhere in these clauses a column precedes it, and the template hash covers its removal.
+        nested_operands = iter_nodes([sort_keys, having], lambda node: "cte_map" in node)
         alias_ids = {
             id(node)
-            for nodes, names in ((sort_keys, map(_get_output_name, items)), (operands, aliases))
+            for nodes, names in (
+                (sort_keys, map(_get_output_name, items)),
+                (operands, aliases),
+                (
+                    nested_operands,
+                    [name for name in aliases if not _has_input(bindings, str(name))],
+                ),
+            )
             for known_names in [set(names)]
             for node in nodes
             if len(node.get("column_names", ())) == 1 and _get_column_name(node) in known_names
@@ -291,6 +300,16 @@ def _list_tables(columns: Iterable[_Column]) -> list[TableSchema]:
 
 def _has_column(table: TableSchema, name: str) -> bool:
     return any(column.name.lower() == name for column in table.columns)
+
+
+def _has_input(bindings: list[_Binding], name: str) -> bool:
+    """Return whether a current column of `bindings` has `name`, or can get it as a duplicate."""
+    for _, columns in bindings:
+        names = [column for column in columns if isinstance(column, str)]
+        names += (item.name.lower() for table in _list_tables(columns) for item in table.columns)
+        if name in names or names.count(_DUPLICATE_SUFFIX.sub("", name)) > 1:
+            return True
+    return False
 
 
 def _get_column_name(node: Json) -> str:

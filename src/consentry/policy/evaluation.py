@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 from contextlib import suppress
+from functools import cached_property
 from typing import Any
 
 from msgspec import Struct
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 
 from consentry.model.contract import Conditions, Contract
 from consentry.model.errors import RefusalReason
-from consentry.model.hashes import get_function_hash
+from consentry.model.hashes import compute_text_hash, get_function_hash, has_same_text
 from consentry.model.parameters import get_python_value
 from consentry.model.plan import FormRequest
 from consentry.model.views import DecisionAction
@@ -25,6 +26,7 @@ from consentry.policy.variables import RULE_DIALECT, VARIABLES, get_column_uses,
 EVALUATION_VERSION = 1
 
 _PARAMETERS = "contract.parameters"
+_TEMPLATE_HASH = "contract.template_hash"
 _UNCHECKED_FORM = "its form has not been checked"
 _ACTION_PHRASES = {
     "approve": "approves the contract",
@@ -216,6 +218,10 @@ class _Matcher:
         self.ambiguous_names: list[str] = []  # The latest entry matches only some readings of these
         self.is_unknown = False  # It may match none, since it fails on the other reading
 
+    @cached_property
+    def _text_hash(self) -> str:
+        return compute_text_hash(self._contract)
+
     def matches_entry(self, entry: Rule | Template) -> bool:
         self.ambiguous_names, self.is_unknown = [], False
         if isinstance(entry, Rule):
@@ -238,7 +244,13 @@ class _Matcher:
         return True
 
     def _matches_template(self, template: Template) -> bool:
-        if template.hash != self._get_variable("contract.template_hash"):
+        if not has_same_text(template.hash, self._text_hash):
+            return False
+        if template.hash not in (self._text_hash, self._get_variable(_TEMPLATE_HASH)):
+            self.notes.append(
+                f"template {template.name!r} has this SQL, but another hash: a table has gained "
+                "or lost a column that the SQL can refer to"
+            )
             return False
         parameters = {parameter.name.lower(): parameter for parameter in self._contract.parameters}
         for name, limits in template.parameters.items():
@@ -255,6 +267,8 @@ class _Matcher:
     def _evaluate_when(self, entry: Rule | Template) -> bool:
         if (expression := entry.when) is None:
             return True
+        if "template_hash" in expression:  # A text hash matches under any columns
+            expression = expression.replace(self._text_hash, self._get_variable(_TEMPLATE_HASH))
 
         def evaluate_with(parameters: dict[str, Any]) -> bool:
             return RULE_DIALECT.evaluate_expression(

@@ -130,3 +130,57 @@ def test_added_column_with_the_name_of_a_join_key_needs_an_officer(submit_templa
         lambda: run.get_status().is_finished or "review" in run.get_status().wait_reasons.values()
     )
     assert not run.get_status().is_finished
+
+
+@pytest.mark.parametrize(
+    ("owner", "table", "condition", "reviewed_columns", "changed_columns"),
+    [
+        ("bank_01", "bank_01.added", "id IN (SELECT id FROM {})", {}, {"id": [1]}),
+        (
+            "bank_01",
+            "bank_01.dropped",
+            "EXISTS (FROM {} WHERE c.status = 'withdrawn')",
+            {"c": [{"status": "active"}]},
+            {},
+        ),
+        (
+            "bank_01",
+            "alliance.completed",
+            "EXISTS (FROM {} WHERE status = 'active')",
+            {},
+            {"status": ["active"]},
+        ),
+        (
+            "bank_03",
+            "bank_03.third",
+            "EXISTS (FROM {} WHERE status = 'active')",
+            {},
+            {"status": ["active"]},
+        ),
+    ],
+    ids=["added_key", "dropped_struct", "completed_share", "other_owner"],
+)
+def test_column_change_after_the_review_needs_an_officer(
+    alliance, analyst, apply_policy, owner, table, condition, reviewed_columns, changed_columns
+):
+    def load_columns(bank, columns):
+        rows = pyarrow.table({"number": [1], **columns})
+        alliance.connect(bank, "admin").load_table(table.partition(".")[2], rows, mode="replace")
+
+    def list_planned_columns():
+        flows = analyst.explain(contract | {"sql": f"FROM {table}"}).flows
+        return {column for flow in flows for column in flow.columns}
+
+    sql = f"SELECT c.id FROM bank_02.customers c WHERE {condition.format(table)}"
+    owners = [owner, "bank_02"]
+    contract = create_contract(sql=sql, owners=owners, escrows=["bank_03"], parameters={})
+    load_columns("bank_02", changed_columns)
+    load_columns(owner, reviewed_columns)
+    template = {"name": "reviewed", "hash": analyst.explain(contract).template_hash}
+    apply_policy("bank_02", rules=[], templates=[template])
+    load_columns(owner, changed_columns)
+    wait_until(lambda: list_planned_columns() == {"number", *changed_columns})
+
+    officer, run = alliance.connect("bank_02", "officer"), analyst.submit(contract)
+    wait_for_review(officer, run)
+    assert "gained or lost a column" in officer.get_contract(run.contract_id).message

@@ -15,6 +15,7 @@ class MemberStorage:
     def __init__(self, part_count):
         self.part_count = part_count  # Of each table
         self.snapshot_numbers = dict.fromkeys(TABLES, 1)  # A load increments one
+        self.columns = COLUMNS  # Of every table
         self.blob_holders = {}
         self.deleted_blob_ids = set()
 
@@ -51,7 +52,7 @@ class FakeStorage:
         numbers = dict(self._storage.snapshot_numbers)
         await self._reach_majority()
         return {
-            name: TableInfo(name, COLUMNS, f"{name}.{number}", 1, 1, 0.0, "admin")
+            name: TableInfo(name, self._storage.columns, f"{name}.{number}", 1, 1, 0.0, "admin")
             for name, number in numbers.items()
         }
 

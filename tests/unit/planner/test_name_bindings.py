@@ -48,12 +48,6 @@ def test_second_binding_is_found_with_and_without_the_column(sql, name, type_nam
     assert find_column(sql) == find_column(sql, Column(name, type_name)) == f"requests.{name}"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hash covers no binding")
-def test_added_column_that_a_subquery_selects_as_a_join_key_is_found():
-    sql = "FROM bank_02.accounts WHERE country IN (SELECT country FROM bank_01.requests)"
-    assert find_column(sql, Column("country", "VARCHAR")) == find_column(sql)
-
-
 def test_struct_column_that_shadows_a_table_alias_is_found():
     column = Column("a", "STRUCT(id BIGINT, balance BIGINT)")
     assert find_column(EXISTS.format("a.balance > 9"), column) == "requests.a"
@@ -82,8 +76,19 @@ def test_statement_with_one_binding_passes(sql):
     assert find_column(sql) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an absent column is a conflict too")
 @pytest.mark.parametrize("clause", ["ORDER BY total / n", "HAVING abs(total) > 1"])
 def test_alias_in_a_sort_or_having_expression_passes_without_such_a_column(clause):
     sql = f"SELECT a.country, sum(a.balance) total, count(*) n {JOIN} GROUP BY a.country {clause}"
     assert find_column(sql) is None
+
+
+@pytest.mark.parametrize(
+    ("sql", "name"),
+    [
+        (f"SELECT a.balance AS amount {JOIN} ORDER BY -amount LIMIT 1", "amount"),
+        (f"SELECT tag AS country_1 FROM (SELECT * {JOIN}) ORDER BY hash(country_1)", "country"),
+    ],
+)
+def test_column_that_shadows_an_alias_in_a_sort_expression_is_found(sql, name):
+    assert find_column(sql) is None
+    assert find_column(sql, Column(name, "BIGINT")) == f"requests.{name}"

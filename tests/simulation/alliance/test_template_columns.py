@@ -1,0 +1,86 @@
+"""Another owner's columns cannot change what a template approves."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from consentry.model.plan import Column
+from consentry.planner.api import create_plan
+from tests.simulation.alliance import planner
+from tests.simulation.alliance.scenarios import start_workload
+from tests.simulation.alliance.test_conditions import apply_policy, call_service
+from tests.simulation.alliance.users import OFFICER, Analyst
+from tests.simulation.alliance.workload import OWNERS, REQUESTER
+from tests.simulation.mutation import Edit, apply_mutation
+from tests.simulation.runner import run_simulation
+
+OWNER, OTHER_OWNER = OWNERS
+ALL_COLUMNS = (*planner.COLUMNS, Column("score", "BIGINT"))
+# `score` binds to `accounts` if every owner has that column, and otherwise to the outer query.
+SQL = (
+    "SELECT score FROM (SELECT account_id AS score FROM alliance.transactions) "
+    "WHERE EXISTS (FROM alliance.accounts WHERE score > $number) LIMIT 3"
+)
+
+
+async def submit_contract(workload):
+    """Return the contract as the officer of `OWNER` sees it after the policy's evaluation."""
+    analyst = Analyst(workload.world, REQUESTER)
+    await analyst.submit(replace(workload.create_draft(), sql=SQL))
+    await asyncio.sleep(5)
+    contract_id = analyst.status.contract_id
+    return await call_service(
+        workload.world, OWNER, lambda services: services.reviews.get_contract(OFFICER, contract_id)
+    )
+
+
+async def get_state_after_change(reviewed_columns, changed_columns):
+    async with start_workload(0) as workload:
+        world = workload.world
+        world.storages[OWNER].columns = ALL_COLUMNS
+        world.storages[OTHER_OWNER].columns = reviewed_columns
+        for member in OWNERS:  # `OTHER_OWNER` never approves, so nothing is released.
+            await apply_policy(world, member, 1)
+        template = {"name": "reviewed", "hash": (await submit_contract(workload)).template_hash}
+        await apply_policy(world, OWNER, 2, templates=[template])
+        world.storages[OTHER_OWNER].columns = changed_columns
+        await apply_policy(world, OTHER_OWNER, 2, host_for=[REQUESTER])  # Invalidates its catalog
+        await asyncio.sleep(5)
+        return (await submit_contract(workload)).state
+
+
+@pytest.fixture(autouse=True)
+def use_production_planner(monkeypatch):
+    monkeypatch.setattr(planner, "create_plan", create_plan)
+
+
+def test_template_approves_under_the_reviewed_columns():
+    assert run_simulation(get_state_after_change(ALL_COLUMNS, ALL_COLUMNS)) == "approved"
+
+
+@pytest.mark.parametrize(
+    ("changed_columns", "edit"),
+    [
+        (
+            ALL_COLUMNS,
+            Edit(
+                "model.hashes:get_template_hash",
+                "_list_bindable_columns(contract.computation)",
+                "[]",
+            ),
+        ),
+        (
+            planner.COLUMNS,
+            Edit("consent.decisions:Decisions.evaluate_rules", "if is_by_hash", "if False"),
+        ),
+    ],
+    ids=["completed_share", "incomplete_share"],
+)
+def test_template_that_was_reviewed_with_an_incomplete_share_approves_nothing(
+    changed_columns, edit
+):
+    columns = planner.COLUMNS, changed_columns
+    assert run_simulation(get_state_after_change(*columns)) == "pending"
+    with apply_mutation([edit]):
+        assert run_simulation(get_state_after_change(*columns)) == "approved"

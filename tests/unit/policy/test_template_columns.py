@@ -1,0 +1,102 @@
+"""A template hash approves its SQL only while each name can bind to the same columns."""
+
+import pytest
+from msgspec.structs import replace
+
+from consentry.model.hashes import compute_text_hash, get_template_hash
+from consentry.model.plan import Column, TableSchema
+from consentry.policy.document import parse_policy
+from consentry.policy.evaluation import evaluate_contract
+from tests.unit.policy.factories import create_contract
+
+JOIN = "FROM bank_03.requests r JOIN bank_02.accounts AS a ON r.number = a.id"
+EXISTS = "FROM bank_02.accounts a WHERE EXISTS (FROM bank_03.requests r WHERE {})"
+KEY_SQL = "FROM bank_02.accounts WHERE id IN (SELECT id FROM bank_03.requests)"
+
+
+def create_variant(sql, *added_names, type_name="BIGINT"):
+    """Return a contract whose table `requests` also has the columns `added_names`."""
+    tables = tuple(
+        TableSchema(owner, table, tuple(Column(name, type_name) for name in names))
+        for owner, table, names in (
+            ("bank_02", "accounts", ("id", "balance", "country")),
+            ("bank_03", "requests", (*added_names, "number")),
+        )
+    )
+    contract = create_contract(sql=sql)
+    computation = replace(contract.computation, tables=(*contract.computation.tables, *tables))
+    return replace(contract, computation=computation)
+
+
+def list_actions(template_hash, contract):
+    """Return the actions for `contract` of a template and of a rule with `template_hash`."""
+    rule = {"name": "r", "when": f'contract.template_hash == "{template_hash}"'}
+    policies = (
+        parse_policy({"trusted_escrows": ["*"], key: [entry]})
+        for key, entry in (
+            ("templates", {"name": "t", "hash": template_hash}),
+            ("rules", rule | {"action": "approve"}),
+        )
+    )
+    return [evaluate_contract(contract, "bank_02", policy).action for policy in policies]
+
+
+def expect_failure(*values):
+    reason = "journal/bugs/catalog_change_rebinds_template_name.md"
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return pytest.param(*values, marks=mark)
+
+
+@pytest.mark.parametrize(
+    ("sql", "name"),
+    [
+        (KEY_SQL, "id"),
+        (KEY_SQL, "ID"),
+        (EXISTS.format("a.balance > 9"), "a"),
+        (EXISTS.format('"Country" = 1'), "country"),
+        (f'SELECT 1 AS "net sum" {JOIN} ORDER BY -"net sum"', "net sum"),
+        (f"SELECT 1 AS sum€ {JOIN} ORDER BY -sum€", "sum€"),
+        (f"WITH j AS (SELECT r.*, a.country {JOIN}) SELECT j.country FROM j", "country"),
+        ("SELECT (SELECT max(a.id) FROM bank_03.requests a) FROM bank_02.accounts a", "id"),
+        ("FROM bank_02.accounts NATURAL JOIN bank_03.requests", "country"),
+        (f"SELECT COLUMNS('bal.*') {JOIN}", "ballot"),
+        expect_failure(f"SELECT r.*, a.id, a.balance {JOIN} ORDER BY 3 LIMIT 1", "note"),
+        expect_failure(f"SELECT a.country FROM (SELECT r.*, a.country {JOIN}) a", "country"),
+        expect_failure(f"SELECT id_1 FROM (SELECT r.*, a.id, a.balance AS id {JOIN})", "id"),
+    ],
+)
+def test_added_or_dropped_column_that_a_name_can_bind_to_goes_to_review(sql, name):
+    variants = create_variant(sql), create_variant(sql, name)
+    for reviewed, changed in (variants, variants[::-1]):
+        assert list_actions(get_template_hash(reviewed), reviewed) == ["approve", "approve"]
+        assert list_actions(get_template_hash(reviewed), changed) == ["review", "review"]
+
+
+@pytest.mark.parametrize("name", ["note", "balance", "id", "total", "accounts", "se", "bal"])
+def test_added_column_that_no_name_can_bind_to_keeps_the_hash(name):
+    sql = f"SELECT sum(a.balance) AS total {JOIN} WHERE a.country = 'se' -- note"
+    assert get_template_hash(create_variant(sql, name)) == get_template_hash(create_variant(sql))
+
+
+@pytest.mark.parametrize(("item", "hash_count"), [("unnest(s)", 2), ("s.*", 2), ("s.x", 1)])
+def test_hash_covers_the_fields_of_a_struct_only_if_they_become_columns(item, hash_count):
+    sql = KEY_SQL.replace("bank_03.requests", f"(SELECT {item} FROM bank_03.requests)")
+    type_names = ("STRUCT(x BIGINT)", "STRUCT(x BIGINT, id BIGINT)")
+    variants = (create_variant(sql, "s", type_name=name) for name in type_names)
+    assert len(set(map(get_template_hash, variants))) == hash_count
+
+
+def test_hashes_that_policies_store_keep_approving():
+    contract = create_variant(KEY_SQL, "id")
+    for stored_hash in (
+        "45fc47683b33ccad7f3ba7cad18576ebce266bd34b9d2b85d5ccc92ad2beebc6",  # 0.4.0
+        "45fc47683b33ccad7f3ba7cad18576ebccd7d975c56b304ceb8e7e0b7d76b14c",  # 0.5.0
+    ):
+        assert list_actions(stored_hash, contract) == ["approve", "approve"]
+        assert list_actions(stored_hash, create_variant(JOIN, "id")) == ["review", "review"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hash of 0.4.0 covers no column")
+def test_added_column_goes_to_review_under_a_text_hash():
+    text_hash = compute_text_hash(create_variant(KEY_SQL))
+    assert list_actions(text_hash, create_variant(KEY_SQL, "id")) == ["review", "review"]
