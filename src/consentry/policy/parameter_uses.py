@@ -28,6 +28,13 @@ _SEARCH_USES = (
     r"(?<! not) in (?:{0}(?! (?:\[|\.|::))|\( select unnest \( {0} \) \))",
     r" (?:= any|(?:list_)?contains) \( {0}(?= [,)])",
 )
+_SEARCH_OPERAND = r"(?: (?!(?:not|is|in) )(?:\$?\w+|''|\"[^\"]*\"|::|[-+*/%|.]+))+"
+# `@` marks parentheses in which each search is a term of AND and OR.
+_SEARCH_TERM = rf"{_SEARCH_OPERAND} in {{0}}| {{0}} in{_SEARCH_OPERAND}| @ {{0}}"
+_INNERMOST_GROUP = re.compile(r" ([(\[{]|case)((?: (?!(?:[(\[{]|case) )\S+)*?) (?:[)\]}]|end)(?= )")
+_WHERE_CLAUSE = re.compile(
+    r" where(?= )(.*?)(?= (?:group|having|window|qualify|order|limit|offset|union|intersect|;) | $)"
+)
 _LENGTH_USE = r" (?:len|length|array_length) \( {0} \)"
 # These pass the value on, so the position of the whole expression decides what receives it.
 _WRAPPERS = (
@@ -71,7 +78,41 @@ def is_only_searched(computation: PlanRequest, name: str) -> bool:
     """Return whether the SQL only searches `$name`, so that an empty list matches nothing."""
     texts = _iter_remaining_texts(computation, name, *_SEARCH_USES)
     wrapper = "|".join(_WRAPPERS).format(_format_parameter(name))
-    return all(re.fullmatch(f" (?:{wrapper}) ", text) for text in texts)
+    return all(re.fullmatch(f" (?:{wrapper}) ", text) for text in texts) and not any(
+        _may_negate_search(sql, name) for _, sql in computation.queries
+    )
+
+
+def _may_negate_search(sql: str, name: str) -> bool:
+    """Return False if only AND and OR lie between each search of `$name` and the outermost WHERE.
+
+    From any other position, such as a subquery or a CASE, a false search may add rows.
+    """
+    parameter, token = _format_parameter(name), f"${name.lower()}"
+    wrapper = re.compile(f" (?:{'|'.join(_WRAPPERS)})".format(parameter))
+    search_term = re.compile(f"(?:{_SEARCH_TERM.format(parameter)}) ")
+
+    def has_only_search_terms(condition: str) -> bool:
+        terms = (term for term in re.split(r" (?:and|or)(?= )", condition) if token in term.split())
+        return all(search_term.fullmatch(f"{term} ") for term in terms)
+
+    def reduce_group(group: re.Match[str]) -> str:
+        if token not in (tokens := group[2].split()):
+            return " ''"
+        is_condition = group[1] == "(" and {"select", "from"}.isdisjoint(tokens)
+        return f" {'@' if is_condition and has_only_search_terms(group[2]) else 'not'} {token}"
+
+    text = normalize_tokens(sql)
+    while wrapper.search(text):
+        text = wrapper.sub(f" {token}", text)
+    search = rf" (?:= any \( {parameter} \)|in \( select unnest \( {parameter} \) \))"
+    text = re.sub(search, f" in {token}", text)
+    text = re.sub(rf" (?:list_)?contains \( {parameter} ,", f" ( {token} in", text)
+    while _INNERMOST_GROUP.search(text):
+        text = _INNERMOST_GROUP.sub(reduce_group, text)
+    if {"except", "(", ")", "case", "end"}.isdisjoint(text.split()):
+        text = _WHERE_CLAUSE.sub(lambda m: "" if has_only_search_terms(m[1]) else m[0], text)
+    return token in text.split()
 
 
 def list_cast_scales(computation: PlanRequest, name: str) -> set[int]:

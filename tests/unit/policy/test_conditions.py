@@ -364,10 +364,60 @@ def test_boolean_is_no_number_where_a_rule_needs_a_boolean(when, value):
     assert evaluate_policy(contract, rules=[rule]).action == "approve"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only NOT IN counts as a negation")
-@pytest.mark.parametrize("search", ["(status IN $value)", "list_contains($value, status)"])
-def test_empty_list_in_a_negated_search_goes_to_review(search):
-    contract = create_contract(sql=f"FROM t WHERE NOT {search}", values={"value": []})
+def evaluate_list(sql, value):
+    contract = create_contract(sql=sql, values={"value": value})
     limits = {"value": {"values": ["inactive"]}}
     template = TEMPLATE | {"hash": get_template_hash(contract), "parameters": limits}
-    assert evaluate_policy(contract, templates=[template]).action == "review"
+    return evaluate_policy(contract, templates=[template]).action
+
+
+SEARCHES = [
+    "status IN $value",
+    "(t.status IN $value::TEXT[])",
+    "lower(status) = ANY($value)",
+    "list_contains($value, trim(status))",
+    "status IN (SELECT unnest(CAST($value AS TEXT[])))",
+]
+
+
+@pytest.mark.parametrize("search", SEARCHES)
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "FROM t WHERE NOT {}",
+        "FROM t WHERE NOT (a AND ({} OR b) AND c)",
+        "FROM t WHERE {0} OR NOT {0}",
+        "FROM t WHERE {} IS NOT TRUE",
+        "FROM t WHERE ({}) = false",
+        "FROM t WHERE false = {}",
+        "FROM t WHERE false IN ({})",
+        "FROM t WHERE true IS DISTINCT FROM {}",
+        "FROM t WHERE if({}, false, true)",
+        "FROM t WHERE CASE WHEN a AND {} AND b THEN false ELSE true END",
+        "FROM t EXCEPT FROM t WHERE {}",
+        "FROM t ANTI JOIN u ON a AND {}",
+        "FROM t LEFT JOIN u ON a AND {} WHERE u.id IS NULL",
+        "FROM t WHERE NOT EXISTS (FROM u WHERE {})",
+        "FROM t WHERE (SELECT count(*) = 0 FROM u WHERE a AND {})",
+        "WITH u AS (FROM t WHERE {}) FROM t WHERE id NOT IN (SELECT id FROM u)",
+        "SELECT {} AS is_listed FROM t WHERE NOT is_listed",
+    ],
+)
+def test_empty_list_in_a_negated_search_goes_to_review(sql, search):
+    assert evaluate_list(sql.format(search), []) == "review"
+    assert evaluate_list(sql.format(search), ["inactive"]) == "approve"
+
+
+@pytest.mark.parametrize("search", SEARCHES)
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "FROM t WHERE {};",
+        "FROM t WHERE NOT a AND {} AND b IS NOT NULL AND c NOT IN (1, 2)",
+        "FROM t WHERE a AND (NOT b OR ({} AND c > $value_2)) ORDER BY 1",
+        "SELECT CASE WHEN a THEN 1 END, count(*) FROM t LEFT JOIN u ON b WHERE {} GROUP BY 1",
+        "WITH u AS (FROM t WHERE NOT a) FROM u WHERE {0} UNION ALL FROM t WHERE {0} LIMIT 5",
+    ],
+)
+def test_empty_list_in_a_term_of_the_outermost_filter_is_approved(sql, search):
+    assert evaluate_list(sql.format(search), []) == "approve"
