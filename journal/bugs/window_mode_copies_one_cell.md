@@ -1,11 +1,15 @@
-# `mode` as a window call copies one cell to a large group (open)
+# `mode` as a window call copied one cell to a large group
 
 - **Found by:** a model-run test of the fixes to templates, group sizes and loads.
 - **Symptom:** Under `min_group_size: 50`, and with an officer's approval, the average of
-  `mode(balance) OVER (ORDER BY customer_id)` over `customer_id >= 7` is the balance of customer 7, as in 0.4.0.
-  `nth_value` is refused.
-- **Cause:** Among distinct values, `mode` returns the first. `_SELECTING_CALLS` in `planner/group_sizes.py` lacks it,
-  so its result has the size of the whole frame.
-- **Fix:** None yet.
-- **Test:** `tests/unit/planner/test_window_sizes.py::test_copies_of_the_mode_of_distinct_values_are_a_small_group`
-- **Failed attempts:** None was made.
+  `mode(balance) OVER (ORDER BY customer_id)` over `customer_id >= 7` was the balance of customer 7, as in 0.4.0.
+  `fill`, `max` and `sum` likewise copied the only value of a column that is otherwise NULL.
+- **Cause:** Any call outside `_SELECTING_CALLS` in `planner/group_sizes.py` counted the rows that receive its result.
+- **Fix:** Only the calls in `_FRAME_CALLS` have the size of their frame, without the rows whose argument is NULL. For any
+  other, a row counts only if the result is NULL or its own value, or if its partition has one subject.
+- **Cost:** The check has a `count(DISTINCT)` window for each windowed aggregate that reaches a result; not measured. Nine
+  nested levels of `x + sum(x) OVER (...)` exceed the limit on sources, as those of `lag` do.
+- **Test:** `tests/unit/planner/test_window_sizes.py::test_copies_of_the_mode_of_distinct_values_are_a_small_group`,
+  `test_copies_of_one_cell_are_a_small_group` and `test_window_values_of_many_subjects_are_delivered`
+- **Failed attempts:** Rejected without building it: counting one subject per partition. A join can put the same subject
+  first in every partition.

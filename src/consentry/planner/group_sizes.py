@@ -94,6 +94,11 @@ _SELECTING_CALLS = (
     *_NULL_SKIPPING_CALLS,
     *_NULL_KEYED_CALLS,
 )
+# Window calls that have the size of their frame, since the order of its rows selects no cell.
+_FRAME_CALLS = SUMMARIZING_AGGREGATES.union(
+    """approx_quantile bit_and bit_or bit_xor bool_and bool_or decimal_average mad max median min
+    ntile quantile quantile_cont quantile_disc""".split()  # noqa: SIM905
+)
 
 
 @dataclass(frozen=True)
@@ -195,7 +200,7 @@ def _measure_relation(
             return None
         case Project(expressions=expressions), [child]:
             feeds = [child.find_sources(expression) for expression in expressions]
-            return _project(child.relation, expressions, child.sources, feeds)
+            return _project(child.relation, expressions, *_drop_unread_frames(child.sources, feeds))
         case Filter() | Saved() | Sort() | Limit() | DistinctOn(), [child]:
             child = _promote_compared_sources(child, _list_selectors(relation), rules)
             return replace(child, relation=replace(relation, inputs=(child.relation,)))
@@ -208,6 +213,13 @@ def _measure_relation(
         case SetOperation(keyword="UNION ALL"), _:
             return measure_union(relation, inputs)
     return None
+
+
+def _drop_unread_frames(sources: list[Source], feeds: Feeds) -> tuple[list[Source], Feeds]:
+    """Remove each source with `is_inclusive_frame` that is in none of `feeds`."""
+    read = frozenset[int]().union(*feeds)
+    indexes = [i for i, source in enumerate(sources) if i in read or not source.is_inclusive_frame]
+    return [sources[i] for i in indexes], [frozenset(map(indexes.index, item)) for item in feeds]
 
 
 def _list_selectors(relation: Relation) -> Sequence[Expression]:
@@ -308,7 +320,7 @@ def _share_sizes(child: Measured, keys: Sequence[Expression]) -> Measured:
 def _measure_extension(relation: Extend, child: Measured, rules: SizeRules) -> Measured | None:
     outputs = _Outputs(len(child.relation.types), relation.expressions)
     sources, feeds = list(child.sources), list(child.feeds)
-    for call in relation.expressions:
+    for column_index, call in enumerate(relation.expressions, outputs.offset):
         indexes = set(child.find_sources(call))
         if not isinstance(relation, Unnest):  # A window call can return another row's aggregate
             if call.kind != "window":
@@ -327,7 +339,8 @@ def _measure_extension(relation: Extend, child: Measured, rules: SizeRules) -> M
             if collection := _find_collection(call, child):
                 indexes.add(len(sources))
                 sources.append(collection)
-            for source in _list_selected_rows(call, child, outputs, rules):
+            cell = create_column(column_index, call.type)
+            for source in _list_selected_rows(call, cell, child, outputs, rules):
                 if source not in sources:
                     sources.append(source)
                 indexes.add(sources.index(source))
@@ -339,14 +352,16 @@ def _measure_extension(relation: Extend, child: Measured, rules: SizeRules) -> M
 
 
 def _list_selected_rows(
-    call: Expression, child: Measured, outputs: _Outputs, rules: SizeRules
+    call: Expression, cell: Expression, child: Measured, outputs: _Outputs, rules: SizeRules
 ) -> list[Source]:
-    """Return the limited rows whose cell the window `call` copies, possibly to many other rows."""
+    """Return the limited rows whose value the window `call` copies to its output column `cell`."""
     name, _, modifier = call.name.partition(" ")
     if name not in SUMMARIZING_AGGREGATES and _collects_values(call):
         return []
-    if name not in _SELECTING_CALLS:
+    if name in _FRAME_CALLS or not call.children[CallClause.ARGUMENTS].children:
         return _list_frame_rows(call, child, outputs, rules)
+    if name not in _SELECTING_CALLS:
+        return _list_proved_rows(call, cell, child, outputs, rules)
     value, *options = call.children[CallClause.ARGUMENTS].children
     condition = " FILTER ({})" if call.children[CallClause.FILTER].children else "{}"
     template = f"{name}({{}}{{}} {modifier}){condition} OVER ({{}}{{}}{{}})"
@@ -364,34 +379,83 @@ def _list_selected_rows(
     return [source.map_expressions(select_item) for source in _list_inputs(value, child, rules)]
 
 
+def _list_proved_rows(
+    call: Expression, cell: Expression, child: Measured, outputs: _Outputs, rules: SizeRules
+) -> list[Source]:
+    """Return the limited rows behind a `call` that may copy any value of its frame, like `mode`.
+
+    A row counts only if `cell` is NULL or its own value, or if its partition has one subject.
+    """
+    arguments, partition = call.children[CallClause.ARGUMENTS], call.children[CallClause.PARTITION]
+    template = "({} IS NULL OR {} IS NOT DISTINCT FROM {} OR {} = {})"
+
+    def select_item(item: Expression) -> Expression:
+        minimum, maximum = (
+            outputs.append(create_generated(item.type, name + "({}) OVER ({})", item, partition))
+            for name in ("min", "max")
+        )
+        operands = (cell, cell, arguments.children[0], minimum, maximum)
+        return restrict_value(item, create_generated("BOOLEAN", template, *operands))
+
+    return [
+        replace(
+            source.map_expressions(partial(_select_frame_item, call, outputs)),
+            ids=tuple(map(select_item, source.ids)),
+        )
+        for source in _list_inputs(arguments, child, rules)
+    ]
+
+
 def _list_frame_rows(
     call: Expression, child: Measured, outputs: _Outputs, rules: SizeRules
 ) -> list[Source]:
-    """Return the limited rows in the frame of `call`, if it may lack the current row."""
+    """Return the limited rows in the frame of `call`, if it may lack or skip the current row."""
     frame = call.children[CallClause.FRAME]
     is_one_sided = any(frame.name.count(side) > 1 for side in ("PRECEDING", "FOLLOWING"))
     has_literal_offsets = all(strip_casts(item).kind == "constant" for item in frame.children)
-    if has_literal_offsets and not is_one_sided and "EXCLUDE" not in frame.name:
+    is_inclusive = has_literal_offsets and not is_one_sided and "EXCLUDE" not in frame.name
+    condition = _find_call_condition(call)
+    # `_measure_extension` has already restricted the rows to a window condition.
+    if is_inclusive and (not condition or _find_window_condition(call)):
         return []
-    condition = _find_window_condition(call)
-
-    def aggregate_item(template: str, type_name: str, item: Expression) -> Expression:
-        argument = restrict_value(item, condition) if condition else item
-        clauses = call.children[CallClause.PARTITION :]
-        return outputs.append(
-            create_generated(type_name, template + " OVER ({}{}{})", argument, *clauses)
-        )
 
     def select_item(item: Expression) -> Expression:
-        selected = aggregate_item(REPRESENTATIVE_TEMPLATE, item.type, item)
-        return create_generated(item.type, "coalesce({}, {})", selected, item)
+        selected = _select_frame_item(call, outputs, item)
+        if is_inclusive and condition:
+            template = "CASE WHEN {} THEN {} ELSE {} END"
+            return create_generated(item.type, template, condition, item, selected)
+        return selected
 
     sources = []
     for source in _list_inputs(call.children[CallClause.ARGUMENTS], child, rules):
-        sizes = [aggregate_item(DISTINCT_COUNT_TEMPLATE, SIZE_TYPE, item) for item in source.ids]
+        sizes = [
+            _aggregate_frame(call, outputs, DISTINCT_COUNT_TEMPLATE, SIZE_TYPE, item)
+            for item in source.ids
+        ]
+        selected = source.map_expressions(select_item)
+        if is_inclusive and selected.frame_size:  # The argument is itself a window call's result
+            sizes.append(selected.frame_size)
         size = _combine_sizes("greatest", sizes) if sizes else None
-        sources.append(replace(source.map_expressions(select_item), frame_size=size))
+        sources.append(replace(selected, frame_size=size, is_inclusive_frame=is_inclusive))
     return sources
+
+
+def _aggregate_frame(
+    call: Expression, outputs: _Outputs, template: str, type_name: str, item: Expression
+) -> Expression:
+    """Aggregate `item` over the rows of the frame that `call` does not skip."""
+    condition = _find_call_condition(call)
+    argument = restrict_value(item, condition) if condition else item
+    clauses = call.children[CallClause.PARTITION :]
+    return outputs.append(
+        create_generated(type_name, template + " OVER ({}{}{})", argument, *clauses)
+    )
+
+
+def _select_frame_item(call: Expression, outputs: _Outputs, item: Expression) -> Expression:
+    """Return `item` of one row in the frame of `call`, or of the current row if it is empty."""
+    selected = _aggregate_frame(call, outputs, REPRESENTATIVE_TEMPLATE, item.type, item)
+    return create_generated(item.type, "coalesce({}, {})", selected, item)
 
 
 def _list_inputs(value: Expression, child: Measured, rules: SizeRules) -> list[Source]:

@@ -56,6 +56,8 @@ class Source:
     row_marker: Expression | None = None
     is_window_input: bool = False  # The rows that supply the value of a window call
     frame_size: Expression | None = None  # The count of those rows, for an aggregate over a frame
+    # That frame contains the current row, so this source bounds only the columns that it feeds.
+    is_inclusive_frame: bool = False
     tested_id: Expression | None = None  # The subject whose group a join looks up, found or not
 
     @property

@@ -26,6 +26,13 @@ FRAME = "OVER (ORDER BY id ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOW
         "arg_max_null(balance, id) OVER ()",
         "any_value(balance) OVER (ORDER BY id)",
         "arbitrary(balance) OVER (ORDER BY id)",
+        "mode(balance) OVER ()",
+        f"mode(balance ORDER BY id <> 7) {FRAME}",
+        "fill(bonus) OVER (ORDER BY id)",
+        "max(bonus) OVER ()",
+        "sum(bonus) OVER ()",
+        "median(bonus) OVER (ORDER BY id)",
+        "avg(bonus) OVER (ORDER BY id ROWS UNBOUNDED PRECEDING EXCLUDE CURRENT ROW)",
         "sum(balance) OVER (ORDER BY id ROWS BETWEEN id PRECEDING AND id PRECEDING)",
         "max(balance) OVER (ORDER BY id RANGE BETWEEN UNBOUNDED PRECEDING AND id PRECEDING)",
         "sum(balance) OVER (ORDER BY id <> 7 GROUPS BETWEEN 1 PRECEDING AND 1 PRECEDING)",
@@ -136,7 +143,61 @@ def test_nested_window_calls_are_measured(banks, level_count):
     assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="mode is sized by its whole frame")
 def test_copies_of_the_mode_of_distinct_values_are_a_small_group(banks):
     sql = "SELECT avg(cell) FROM (SELECT mode(balance) OVER (ORDER BY id) cell FROM {})"
     assert run_query(banks, sql.format("bank_02.accounts"), is_strict=False) == "small"
+
+
+SPARSE_ACCOUNTS = "(SELECT *, if(id % 3 > 0, balance, NULL) AS sparse FROM alliance.accounts)"
+
+
+@pytest.mark.parametrize("subject", ["id", "name", None])
+@pytest.mark.parametrize(
+    ("call", "condition"),
+    [
+        ("mode(fee) OVER ()", "true"),
+        ("length(mode(region) OVER (PARTITION BY id % 2))", "true"),
+        ("mode(balance) OVER (PARTITION BY id)", "true"),
+        ("mode(fee > 0 OR sparse IS NULL) OVER ()::INT", "true"),
+        ("mode(fee) FILTER (id > 3) OVER (ORDER BY id ROWS 5 PRECEDING)", "true"),
+        ("fill(sparse) OVER (ORDER BY id)", "true"),
+        ("median(sparse) OVER ()", "true"),
+        ("quantile_cont(sparse, 0.9) OVER ()", "true"),
+        ("ntile(4) OVER (ORDER BY id) + rank() OVER (ORDER BY sparse)", "true"),
+        ("sum(sparse) OVER (ORDER BY id ROWS 2 PRECEDING)", "sparse IS NULL"),
+        ("max(sparse) OVER ()", "sparse IS NULL"),
+        ("count(bonus) OVER ()", "true"),
+    ],
+)
+def test_window_values_of_many_subjects_are_delivered(banks, call, condition, subject):
+    sql = (
+        f"SELECT sum(cell) FROM (SELECT sparse, {call} AS cell FROM {SPARSE_ACCOUNTS}) "
+        f"WHERE {condition}"
+    )
+    assert run_query(banks, sql, is_strict=False, subject=subject) == list_rows(banks.pooled, sql)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT region, count(*) FROM {0} WHERE region IN "
+        "(SELECT region FROM {0} QUALIFY balance > avg(balance) OVER ()) GROUP BY 1",
+        "SELECT channel, sum(cell) FROM bank_02.payments JOIN "
+        "(SELECT id, sum(balance) OVER (ORDER BY id) AS cell FROM {0}) ON id = account GROUP BY 1",
+        "SELECT kind, sum(cell) FROM (SELECT 1 AS kind, max(balance) OVER () AS cell FROM {0} "
+        "UNION ALL SELECT 2, balance FROM {0}) GROUP BY 1",
+        "SELECT sum(cell) FROM (SELECT max(total) OVER (PARTITION BY id) AS cell FROM (SELECT id, "
+        "sum(balance) OVER (ORDER BY id ROWS 99 PRECEDING EXCLUDE CURRENT ROW) AS total FROM {0}))",
+    ],
+)
+def test_window_aggregate_below_another_operator_is_delivered(banks, sql):
+    sql = sql.format("bank_02.accounts")
+    assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
+
+
+def test_nested_window_aggregates_are_measured(banks):
+    sql = "FROM bank_02.accounts"
+    for _ in range(4):
+        sql = f"SELECT id, balance + min(balance) OVER (ORDER BY id) AS balance FROM ({sql})"
+    sql = f"SELECT sum(balance) FROM ({sql})"
+    assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
