@@ -65,7 +65,7 @@ REPRESENTATIVE_TEMPLATE = "min({})"
 _SINGLE_SIZE = create_integer(1, SIZE_TYPE)
 _UNBOUNDED_SIZE = create_integer(2**63 - 1, SIZE_TYPE)
 _REQUIRED_SIZE = Expression("parameter", SIZE_TYPE, MIN_GROUP_SIZE_PARAMETER)
-_SAMPLE_FACTOR = 4
+_SAMPLE_FACTORS = (4, 64, 1024)  # Subjects per sample, as multiples of the required size
 
 # Calls that return the cell of the row with an extreme key. The first skip NULL cells.
 _KEYED_CALLS = ("arg_max", "arg_min", "argmax", "argmin", "max_by", "min_by")
@@ -709,28 +709,29 @@ def _join_residual_matches(join: Join, sources: list[Source]) -> tuple[Relation,
     left, right = join.inputs
     width = len(left.types)
     indexes = sorted(i for i in get_column_indexes(*join.conditions) if i < width)
-    domain = Aggregate((left,), tuple(left.columns[i] for i in indexes), ())
+    candidates = join if join.kind == "SEMI" else left
+    domain = Aggregate((candidates,), tuple(left.columns[i] for i in indexes), ())
     offset = len(indexes)
     conditions = tuple(
         renumber_columns(item, lambda i: indexes.index(i) if i < width else i - width + offset)
         for item in join.conditions
     )
-    # All pairs can be quadratic in number, so only values with few sampled subjects get them.
-    sample = _sample_subjects(join, sources)
+    samples = _sample_subjects(join, sources)
     sources = _shift_sources(sources, offset)
     outputs = _Outputs(offset)
     sizes = [size for s in sources if (size := _aggregate_source(s, outputs).size)]
-    groups = Aggregate(
-        (Join((domain, sample), "INNER", conditions),), domain.columns, tuple(outputs.expressions)
-    )
     tests = tuple(create_generated("BOOLEAN", "{} >= {}", size, _REQUIRED_SIZE) for size in sizes)
-    proved = Project((Filter((groups,), tests),), domain.columns)
     identities = tuple(_test_identity(key, shift_columns(key, offset)) for key in domain.columns)
-    unproved = Join((domain, proved), "ANTI", identities)
-    branches = (
-        Join(inputs, "INNER", conditions) for inputs in ((proved, sample), (unproved, right))
-    )
-    pairs = SetOperation(tuple(branches), "UNION ALL")
+    # All pairs can be quadratic in number, so a value gets the first sample with enough subjects.
+    unproved: Relation = domain
+    branches = []
+    for sample in samples:
+        sampled_pairs = Join((unproved, sample), "INNER", conditions)
+        groups = Aggregate((sampled_pairs,), domain.columns, tuple(outputs.expressions))
+        proved = Project((Filter((groups,), tests),), domain.columns)
+        branches.append(Join((proved, sample), "INNER", conditions))
+        unproved = Join((unproved, proved), "ANTI", identities)
+    pairs = SetOperation((*branches, Join((unproved, right), "INNER", conditions)), "UNION ALL")
     equalities = [_test_identity(key, key) for key in domain.keys]
     return _join_matches(join, pairs, equalities, domain.columns, sources)
 
@@ -739,8 +740,8 @@ def _test_identity(left: Expression, right: Expression) -> Expression:
     return Expression("function", "BOOLEAN", NOT_DISTINCT, (left, right))
 
 
-def _sample_subjects(join: Join, sources: list[Source]) -> Relation:
-    """Return the right rows of a few times the required subjects, per value of the equal keys."""
+def _sample_subjects(join: Join, sources: list[Source]) -> list[Relation]:
+    """Return a sample of the right rows for each of `_SAMPLE_FACTORS`, taken per equal key."""
     right = join.inputs[1]
     keys = [
         key
@@ -751,9 +752,11 @@ def _sample_subjects(join: Join, sources: list[Source]) -> Relation:
     ids = create_list_clause("", [item for source in sources for item in source.ids])
     rank = create_generated(SIZE_TYPE, "dense_rank() OVER ({} ORDER BY hash({}))", partition, ids)
     ranked = Window((right,), (rank,))
-    template = f"{{}} // {_SAMPLE_FACTOR} <= {{}}"
-    is_sampled = create_generated("BOOLEAN", template, ranked.columns[-1], _REQUIRED_SIZE)
-    return Project((Filter((ranked,), (is_sampled,)),), right.columns)
+    tests = (
+        create_generated("BOOLEAN", f"{{}} // {factor} <= {{}}", ranked.columns[-1], _REQUIRED_SIZE)
+        for factor in _SAMPLE_FACTORS
+    )
+    return [Project((Filter((ranked,), (is_sampled,)),), right.columns) for is_sampled in tests]
 
 
 def _join_compared_size(

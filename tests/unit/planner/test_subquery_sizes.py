@@ -1,9 +1,20 @@
 """The values that an IN or EXISTS subquery selects have the size of the subjects behind them."""
 
+import json
+
 import pytest
 
+from consentry.model.plan import MIN_GROUP_SIZE_PARAMETER
+from consentry.planner.api import create_plan
+from consentry.planner.syntax import iter_nodes
 from tests.unit.planner.execution import Alliance
-from tests.unit.planner.test_group_guards import SIZE_MIN, banks, list_rows, run_query
+from tests.unit.planner.test_group_guards import (
+    SIZE_MIN,
+    banks,
+    create_request,
+    list_rows,
+    run_query,
+)
 
 __all__ = ["banks"]
 
@@ -383,11 +394,13 @@ def test_each_large_branch_of_a_union_with_a_subquery_is_delivered(banks, test, 
     assert rows == list_rows(banks.pooled, sql)
 
 
-@pytest.mark.parametrize(("bound", "is_large"), [(0, True), (990, True), (991, False)])
+@pytest.mark.parametrize(
+    ("bound", "is_large"), [(0, True), (19000, True), (19900, True), (19990, True), (19991, False)]
+)
 def test_residual_matches_count_inside_and_outside_the_sample(bound, is_large):
     loaded = Alliance(
         ("bank_02",),
-        "CREATE TABLE bank_02.accounts AS SELECT i AS id, 1 AS region FROM range(1000) t(i);"
+        "CREATE TABLE bank_02.accounts AS SELECT i AS id, 1 AS region FROM range(20000) t(i);"
         f"CREATE TABLE bank_02.payments AS SELECT {bound} AS amount, 1 AS origin FROM range(20);",
     )
     sql = (
@@ -395,6 +408,37 @@ def test_residual_matches_count_inside_and_outside_the_sample(bound, is_large):
         "ON region = origin AND id >= amount"
     )
     assert run_query(loaded, sql, is_strict=False) == ([(20,)] if is_large else "small")
+
+
+def count_check_rows(clause, row_count):
+    """Return the rows that all operators of a check emit. 5% of the accounts have a credit."""
+    loaded = Alliance(
+        ("bank_02",),
+        f"CREATE TABLE {ACCOUNTS} AS SELECT i AS id, 1 AS region, "
+        f"if(i % 20 = 0, {row_count} + i, 0) AS credit FROM range({row_count}) t(i);"
+        f"CREATE TABLE {PAYMENTS} AS SELECT i AS amount, 1 AS origin FROM range({row_count}) t(i);",
+    )
+    loaded.stage(plan := create_plan(create_request(loaded, f"SELECT count(*) FROM {clause}")))
+    sql = plan.queries[0].group_checks[0].replace(f"${MIN_GROUP_SIZE_PARAMETER}", str(SIZE_MIN))
+    ((_, profile),) = loaded.escrow.execute(f"EXPLAIN (ANALYZE, FORMAT JSON) {sql}").fetchall()
+    return sum(node.get("intermediate_rows", 0) for node in iter_nodes(json.loads(profile)))
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "{} SEMI JOIN {} ON {}",
+        pytest.param(
+            "{} WHERE EXISTS (FROM {} WHERE {})",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the subquery itself has every pair"
+            ),
+        ),
+    ],
+)
+def test_check_of_a_selective_inequality_emits_a_linear_row_count(template):
+    clause = template.format(PAYMENTS, ACCOUNTS, "region = origin AND credit > amount")
+    assert count_check_rows(clause, 4000) / count_check_rows(clause, 1000) < 5
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a branch lacks the limited table")
