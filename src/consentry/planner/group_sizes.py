@@ -57,7 +57,7 @@ from consentry.planner.relations import (
     WorkingTable,
     list_relations,
 )
-from consentry.planner.subquery_keys import list_keyed_operands
+from consentry.planner.subquery_keys import list_keyed_operands, list_selective_scans
 
 DISTINCT_COUNT_TEMPLATE = "count(DISTINCT {})"
 REPRESENTATIVE_TEMPLATE = "min({})"
@@ -585,6 +585,14 @@ def _measure_subquery(
         keyed = list_keyed_operands(original, list_scan_keys, scalars)
     if keyed is None:
         return _join_scalars(join, [results[item] for item in scalars], rules)
+    ambiguous_scans = _list_ambiguous_scans(original, results[original.inputs[0]], keyed, rules)
+
+    def list_unmatched_keys(scan: Scan) -> Sequence[Expression]:
+        if scan.table.subject and scan in ambiguous_scans:
+            return [scan.columns[scan.names.index(scan.table.subject)]]
+        return list_scan_keys(scan)
+
+    unmatched_ids = list_keyed_operands(original, list_unmatched_keys, scalars) or ()
     relation: Relation = join
     matches: list[Source] = []
     operands, keys = _split_equalities(join)
@@ -599,7 +607,9 @@ def _measure_subquery(
         relation, compared_size = _join_compared_size(relation, join.inputs[1], subjects, matches)
         if not any(source.is_table_row for source in outer_subjects):
             compared_size = _coalesce_size(compared_size, _SINGLE_SIZE)
-    sources = [_count_matches(s, keyed, is_unmatched, compared_size) for s in matches if s.ids]
+    sources = [
+        _count_matches(s, unmatched_ids, is_unmatched, compared_size) for s in matches if s.ids
+    ]
     if keyed:
         relation, scalar_sources = _join_scalars(relation, [results[s] for s in scalars], rules)
         sources += scalar_sources
@@ -608,9 +618,34 @@ def _measure_subquery(
         # As in an inner join, `sources` suffice for a group in which each row has a match.
         presence = restrict_value(presence or ALWAYS_PRESENT, is_unmatched)
     # Only the subjects behind its matches let a row count by an operand that is not keyed.
-    tested = operands if keys and has_ids else keyed
+    tested = (operands or keyed) if matches and has_ids else unmatched_ids
     values = Source(tables, tested, compared_size, presence, is_tested_value=True)
     return relation, [*sources, values]
+
+
+def _list_ambiguous_scans(
+    join: Join, left: Measured, keyed: Sequence[Expression], rules: SizeRules
+) -> list[Scan]:
+    """Return the limited scans in which one subject may have many of the unmatched `keyed` values.
+
+    Outer rows that supply those values and have the same subject column count those subjects.
+    """
+    sources = [left.sources[index] for index in left.find_sources(*keyed)]
+
+    def has_outer_subject(inner: TableSchema) -> bool:
+        return any(
+            table.subject == inner.subject
+            and (rules.is_limited(source) or table.owner == inner.owner)
+            for source in sources
+            for table in source.tables
+        )
+
+    return [
+        scan
+        for scan in list_selective_scans(join)
+        if (scan.table.owner, scan.table.table) in rules.limited_tables
+        and not has_outer_subject(scan.table)
+    ]
 
 
 def _list_scalar_aggregates(root: Relation) -> list[Relation]:

@@ -16,7 +16,9 @@ from consentry.planner.expressions import (
     renumber_columns,
     shift_columns,
 )
+from consentry.planner.lineage import demand_columns, trace_columns
 from consentry.planner.relations import (
+    OWNER_COLUMN,
     Aggregate,
     Domain,
     Filter,
@@ -64,6 +66,28 @@ def list_keyed_operands(
             }
     operands = [_derive_join_keys(join, 1, item) for item in reads[join.inputs[1]]]
     return tuple(sorted(frozenset.intersection(*operands), key=repr)) if operands else None
+
+
+def list_selective_scans(join: Join) -> list[Scan]:
+    """Return the right input's scans whose rows may be selected by more than one key column.
+
+    A value without a match may then be the key of a row that the subquery drops.
+    """
+    left, right = join.inputs
+    indexes = (index - len(left.types) for index in get_column_indexes(*join.conditions))
+    demands = trace_columns({right: demand_columns(index for index in indexes if index >= 0)})
+    relations = [right]
+    for relation in relations:
+        if not isinstance(relation, Domain):
+            relations += [child for child in relation.inputs if child not in relations]
+    scans = [relation for relation in relations if isinstance(relation, Scan)]
+    if any(isinstance(relation, Limit | Window) for relation in relations):
+        return scans  # These may select rows by their position
+    names: dict[str, set[str]] = {scan.table.table: set() for scan in scans}
+    for scan in scans:
+        read_indexes = {*demands[scan], *get_column_indexes(*scan.filters)}
+        names[scan.table.table].update(scan.names[index] for index in read_indexes)
+    return [scan for scan in scans if len(names[scan.table.table] - {OWNER_COLUMN.name}) > 1]
 
 
 def _derive_keys(

@@ -136,10 +136,10 @@ def test_padded_guesses_are_refused(banks, test, table):
     "test",
     [
         "NOT EXISTS (FROM {0} a WHERE a.id = p.account AND a.balance < 1300)",
-        "NOT EXISTS (FROM {0} a WHERE a.wide = p.account AND a.balance < p.amount * 6)",
+        "NOT EXISTS (FROM {0} a WHERE a.id = p.account AND a.balance < p.amount * 6)",
         "NOT EXISTS (FROM {0} a JOIN bank_02.lists l USING (id) WHERE l.id = p.account)",
         "(amount > 9 OR EXISTS (FROM {0} a WHERE a.id = p.account AND a.fee < p.amount))",
-        "account NOT IN (SELECT wide FROM {0} WHERE fee > 0)",
+        "account NOT IN (SELECT wide FROM {0} WHERE wide = 7)",
         "account NOT IN (SELECT id FROM {0} JOIN {0} b USING (id) WHERE b.fee > 0)",
         "account NOT IN (SELECT id FROM {0} GROUP BY id HAVING sum(fee) > 0)",
         "account NOT IN (SELECT id FROM {0} WHERE fee > 0 UNION SELECT 3)",
@@ -310,13 +310,82 @@ def test_safe_subquery_without_a_proof_passes(banks, test):
     assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="unmatched keys count as subjects")
-def test_many_unmatched_keys_of_one_subject_are_refused(banks):
-    sql = (
-        f"SELECT sum(amount) FROM {PAYMENTS} "
-        f"WHERE account NOT IN (SELECT id FROM {ACCOUNTS} WHERE region <> 'north')"
-    )
+@pytest.mark.parametrize("table", TABLES)
+@pytest.mark.parametrize(
+    "clause",
+    [
+        "WHERE account NOT IN (SELECT id FROM {} WHERE region <> 'north')",
+        "WHERE account NOT IN (SELECT if(region = 'north', -1, id) FROM {})",
+        "WHERE account NOT IN (SELECT id FROM {} ORDER BY region = 'north' LIMIT 21)",
+        "WHERE (account IN (SELECT id FROM {} WHERE region <> 'north')) IS NOT TRUE",
+        "WHERE NOT EXISTS (FROM {} WHERE id = account AND region <> 'north')",
+        "WHERE NOT EXISTS (FROM {} WHERE id = account AND region <> if(amount > 0, 'north', ''))",
+        "ANTI JOIN {} ON id = account AND region <> 'north'",
+        "ANTI JOIN {} ON id = account AND region <> if(amount > 0, 'north', '')",
+        "ANTI JOIN {} ON id = account AND region = if(amount > 0, 'south', '')",
+        f"WHERE account IN (SELECT account FROM {PAYMENTS} "
+        "LEFT JOIN (FROM {} WHERE region <> 'north') ON id = account WHERE id IS NULL)",
+    ],
+)
+def test_many_unmatched_keys_of_one_subject_are_refused(banks, clause, table):
+    sql = f"SELECT sum(amount) FROM {PAYMENTS} {clause.format(table)}"
     assert run_query(banks, sql, is_strict=False, subject="region") == "small"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the filter withholds the subjects")
+@pytest.mark.parametrize(
+    "test",
+    [
+        "NOT EXISTS (FROM {0} a WHERE a.wide = p.account AND a.balance < p.amount * 6)",
+        "account NOT IN (SELECT wide FROM {0} WHERE fee > 0)",
+    ],
+)
+def test_unmatched_keys_of_many_filtered_subjects_are_delivered(banks, test):
+    sql = f"SELECT channel, count(*) FROM {PAYMENTS} p WHERE {test.format(ACCOUNTS)} GROUP BY 1"
+    assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
+
+
+@pytest.fixture(scope="module")
+def customers():
+    """Each customer has 20 accounts. Half of the payments name an account that does not exist."""
+    return Alliance(
+        ("bank_02",),
+        f"CREATE TABLE {ACCOUNTS} AS SELECT i AS id, i // 20 AS customer FROM range(600) t(i);"
+        f"CREATE TABLE {PAYMENTS} AS SELECT i::INT AS account, i // 20 AS customer "
+        "FROM range(1200) t(i);",
+    )
+
+
+@pytest.mark.parametrize(
+    "clause",
+    [
+        "WHERE account NOT IN (SELECT id FROM {})",
+        "WHERE account > 99 AND NOT EXISTS (FROM {} WHERE id = account)",
+        "WHERE NOT EXISTS (SELECT 1 FROM {} a WHERE id = account AND a._owner = p._owner)",
+        "ANTI JOIN {} ON id = account",
+        "WHERE account < 600 AND customer NOT IN (SELECT customer FROM {} WHERE id < 99)",
+        "WHERE account < 9 OR account IN (SELECT id FROM {} WHERE customer > 9)",
+    ],
+)
+def test_unmatched_keys_that_no_single_subject_can_have_are_delivered(customers, clause):
+    sql = f"SELECT count(*) FROM alliance.payments p {clause.format('alliance.accounts')}"
+    rows = run_query(customers, sql, is_strict=False, subject="customer")
+    assert rows == list_rows(customers.pooled, sql)
+
+
+@pytest.mark.parametrize(("outer_table", "key"), [(ACCOUNTS, "id"), (PAYMENTS, "account")])
+@pytest.mark.parametrize(("operator", "is_large"), [("=", True), ("<>", False)])
+def test_outer_rows_count_the_subjects_of_unmatched_keys(
+    customers, outer_table, key, operator, is_large
+):
+    sql = (
+        f"SELECT count(*) FROM {outer_table} WHERE {key} < 600 "
+        f"AND {key} NOT IN (SELECT id FROM {ACCOUNTS} WHERE customer {operator} 7)"
+    )
+    rows = run_query(
+        customers, sql, False, subject="customer", other_subjects={"payments": "customer"}
+    )
+    assert rows == (list_rows(customers.pooled, sql) if is_large else "small")
 
 
 @pytest.mark.parametrize(
