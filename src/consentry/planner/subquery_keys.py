@@ -17,6 +17,7 @@ from consentry.planner.expressions import (
     shift_columns,
 )
 from consentry.planner.lineage import demand_columns, trace_columns
+from consentry.planner.predicates import is_within, strip_casts
 from consentry.planner.relations import (
     OWNER_COLUMN,
     Aggregate,
@@ -121,6 +122,17 @@ def _derive_join_keys(join: Join, input_index: int, keys: _Keys) -> _Keys:
     keys = frozenset(shift_columns(key, width * input_index) for key in keys)
     if join.kind == "INNER" and not join.is_asof:
         return _add_equal_operands(keys, join.conditions)
+    if join.kind == "FULL" and not join.is_asof:
+        # A row also affects the unmatched rows of the other input, where its own columns are NULL.
+        pairs = (item.children for item in join.conditions if is_comparison(item, ("=",)))
+        return frozenset(
+            Expression("operator", pair[0].type, "COALESCE", operands)
+            for pair in pairs
+            if sum(is_within(operand, range(width)) for operand in pair) == 1
+            and all(strip_casts(operand).kind == "column" for operand in pair)
+            and any(_is_determined(operand, keys) for operand in pair)
+            for operands in (pair, pair[::-1])
+        )
     if join.kind in ("RIGHT", "FULL", "POSITIONAL"):
         return frozenset()
     if input_index == 0:

@@ -124,6 +124,12 @@ RECURSION = "WITH RECURSIVE r(x) AS ({} UNION SELECT x FROM r) FROM r"
         f"{PADDED_GUESS} IN ({PADDED_BALANCES} EXCEPT SELECT 0)",
         f"{PADDED_GUESS} IN ({PADDED_BALANCES} INTERSECT {PADDED_BALANCES})",
         f"{PADDED_GUESS} IN ({RECURSION.format(PADDED_BALANCES)})",
+        f"{PADDED_GUESS} NOT IN (SELECT coalesce(b.balance * 1000 + l.range, 0) "
+        "FROM (SELECT account AS range, 1 AS k FROM bank_02.payments) l "
+        "FULL JOIN (SELECT balance, 1 AS k FROM {0}) b USING (k))",
+        "id NOT IN (SELECT coalesce(l.account, b.id) FROM (FROM {0} WHERE balance = 1259) b "
+        "FULL JOIN (SELECT account, 8 AS k FROM bank_02.payments WHERE account < 5) l "
+        "ON b.id = l.k)",
         "list_contains((SELECT list(balance) FROM {0}), guess)",
         "(SELECT count(*) FROM {0} b WHERE b.balance = guess + 0 * a.id) = 0",
     ],
@@ -297,11 +303,17 @@ def test_subjects_of_a_subquery_do_not_enlarge_a_group_of_one_row(banks, test):
         assert run_query(banks, sql, is_strict=False) == "small"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the size is not proved")
 @pytest.mark.parametrize(
     "test",
     [
-        "region IN (SELECT region FROM {0} WHERE id % 2 = 0 UNION SELECT 'south')",
+        pytest.param(
+            "region IN (SELECT region FROM {0} WHERE id % 2 = 0 UNION SELECT 'south')",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the size is not proved"
+            ),
+        ),
+        "id NOT IN (SELECT coalesce(l.id, a.id) FROM (FROM {0} WHERE fee > 0) a "
+        "FULL JOIN bank_02.lists l ON a.id = l.id)",
         "id NOT IN (SELECT id FROM bank_02.lists FULL JOIN (FROM {0} WHERE fee > 0) USING (id))",
     ],
 )
