@@ -12,4 +12,5 @@
 - **Test:** `tests/unit/planner/test_window_sizes.py::test_copies_of_the_mode_of_distinct_values_are_a_small_group`,
   `test_copies_of_one_cell_are_a_small_group` and `test_window_values_of_many_subjects_are_delivered`
 - **Failed attempts:** Rejected without building it: counting one subject per partition. A join can put the same subject
-  first in every partition.
+  first in every partition. The first version refused a `SEMI JOIN` and a union of three branches over such calls, which a
+  comparison of 126 generated queries before and after the change showed.

@@ -216,9 +216,9 @@ def _measure_relation(
 
 
 def _drop_unread_frames(sources: list[Source], feeds: Feeds) -> tuple[list[Source], Feeds]:
-    """Remove each source with `is_inclusive_frame` that is in none of `feeds`."""
-    read = frozenset[int]().union(*feeds)
-    indexes = [i for i, source in enumerate(sources) if i in read or not source.is_inclusive_frame]
+    """Remove each source with `counts_own_row` that is behind neither `feeds` nor the rows."""
+    read = frozenset(i for i, source in enumerate(sources) if source.defines_rows).union(*feeds)
+    indexes = [i for i, source in enumerate(sources) if i in read or not source.counts_own_row]
     return [sources[i] for i in indexes], [frozenset(map(indexes.index, item)) for item in feeds]
 
 
@@ -401,6 +401,7 @@ def _list_proved_rows(
         replace(
             source.map_expressions(partial(_select_frame_item, call, outputs)),
             ids=tuple(map(select_item, source.ids)),
+            counts_own_row=True,
         )
         for source in _list_inputs(arguments, child, rules)
     ]
@@ -436,7 +437,7 @@ def _list_frame_rows(
         if is_inclusive and selected.frame_size:  # The argument is itself a window call's result
             sizes.append(selected.frame_size)
         size = _combine_sizes("greatest", sizes) if sizes else None
-        sources.append(replace(selected, frame_size=size, is_inclusive_frame=is_inclusive))
+        sources.append(replace(selected, frame_size=size, counts_own_row=is_inclusive))
     return sources
 
 
@@ -571,6 +572,7 @@ def _measure_subquery(
 ) -> tuple[Relation, list[Source]]:
     """Return `join` with hidden columns, and the sources that bound the subjects of its right."""
     outer_subjects, subjects = (_list_limited_subjects(results[c], rules) for c in original.inputs)
+    subjects = [replace(s, defines_rows=True) if s.counts_own_row else s for s in subjects]
     has_ids = all(source.ids for source in subjects)  # EXCEPT and the like keep none
 
     def list_scan_keys(scan: Scan) -> Sequence[Expression]:

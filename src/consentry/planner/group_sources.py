@@ -56,8 +56,7 @@ class Source:
     row_marker: Expression | None = None
     is_window_input: bool = False  # The rows that supply the value of a window call
     frame_size: Expression | None = None  # The count of those rows, for an aggregate over a frame
-    # That frame contains the current row, so this source bounds only the columns that it feeds.
-    is_inclusive_frame: bool = False
+    counts_own_row: bool = False  # A window input that is the current row if that supplies a value
     tested_id: Expression | None = None  # The subject whose group a join looks up, found or not
 
     @property
@@ -236,18 +235,26 @@ def _list_pairings(branches: Sequence[Sequence[Source]]) -> list[_Pairing]:
             for items, sources in zip(choices, branches, strict=True):
                 if not items:  # A branch without a subquery counts its own rows instead
                     items.extend(sources)
+        reads = [[s for s in items if not (s and s.counts_own_row)] or [None] for items in choices]
         if prod(len(items) or 1 for items in choices) <= _PAIRING_COUNT_MAX:
             pairings += product(*(items or [None] for items in choices))
         elif all(sum(not (s and s.is_window_input) for s in items) <= 1 for items in choices):
-            pairings += (  # Each branch has one read, so the nth calls are counted together
-                tuple(items[min(index, len(items) - 1)] if items else None for items in choices)
-                for index in range(max(map(len, choices)))
-            )
+            pairings += _pair_by_index(choices)  # Each branch has one read
+        elif prod(map(len, reads)) <= _PAIRING_COUNT_MAX:
+            pairings += (*filter(any, product(*reads)), *_pair_by_index(choices))
         else:  # Without ids, the rows of the branches do not add up
             pairings += zip_longest(
                 *([s and replace(s, ids=()) for s in items] for items in choices)
             )
     return pairings
+
+
+def _pair_by_index(choices: Sequence[Sequence[Source | None]]) -> list[_Pairing]:
+    """Count the nth sources of the branches together. A shorter branch repeats its last."""
+    return [
+        tuple(items[min(index, len(items) - 1)] if items else None for items in choices)
+        for index in range(max(map(len, choices)))
+    ]
 
 
 def _merge_ids(parts: _Pairing) -> list[list[Expression | None]]:

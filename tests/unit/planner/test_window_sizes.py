@@ -182,6 +182,10 @@ def test_window_values_of_many_subjects_are_delivered(banks, call, condition, su
     [
         "SELECT region, count(*) FROM {0} WHERE region IN "
         "(SELECT region FROM {0} QUALIFY balance > avg(balance) OVER ()) GROUP BY 1",
+        "SELECT region, count(*) FROM {0} SEMI JOIN "
+        "(SELECT *, sum(balance) OVER () FROM {0} WHERE id > 7) USING (region) GROUP BY 1",
+        "WITH t AS (SELECT sum(balance + 1) OVER () + max(fee) OVER () AS cell FROM {0}) "
+        "SELECT sum(cell) FROM (FROM t UNION ALL FROM t UNION ALL FROM t)",
         "SELECT channel, sum(cell) FROM bank_02.payments JOIN "
         "(SELECT id, sum(balance) OVER (ORDER BY id) AS cell FROM {0}) ON id = account GROUP BY 1",
         "SELECT kind, sum(cell) FROM (SELECT 1 AS kind, max(balance) OVER () AS cell FROM {0} "
@@ -193,6 +197,15 @@ def test_window_values_of_many_subjects_are_delivered(banks, call, condition, su
 def test_window_aggregate_below_another_operator_is_delivered(banks, sql):
     sql = sql.format("bank_02.accounts")
     assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
+
+
+@pytest.mark.parametrize("call", ["max(bonus) OVER ()", "mode(id + 1) OVER (ORDER BY id)"])
+@pytest.mark.parametrize("clause", ["JOIN ({}) ON amount = cell", "WHERE amount IN ({})"])
+def test_guesses_that_match_copies_of_one_cell_are_refused(banks, clause, call):
+    subquery = f"SELECT {call} AS cell FROM bank_02.accounts"
+    guesses = "(SELECT 1 + amount % 2 * 54 AS amount FROM bank_02.payments)"
+    sql = f"SELECT max(amount) FROM (SELECT amount FROM {guesses} {clause.format(subquery)})"
+    assert run_query(banks, sql, is_strict=False) == "small"
 
 
 def test_nested_window_aggregates_are_measured(banks):
