@@ -10,7 +10,7 @@ from collections.abc import Iterable, Sequence
 
 from consentry.consent.messages import CATALOG_LIFETIME_SECONDS, GetCatalog, InvalidateCatalog
 from consentry.consent.resources import Resources
-from consentry.model.storage import Catalog
+from consentry.model.storage import Catalog, PublishedTable
 from consentry.runs.routing import Router
 
 _STALE_CATALOG_DELAY_SECONDS = 1.0
@@ -21,6 +21,7 @@ class Catalogs:
         self._resources = resources
         self._router = router
         self._catalogs: dict[str, Catalog] = {}
+        self._invalidated_tables: dict[str, Sequence[PublishedTable]] = {}
         # The latest request for each catalog that is not invalidated, and its start time
         self._requests: dict[str, tuple[asyncio.Task[Catalog], float]] = {}
 
@@ -31,7 +32,12 @@ class Catalogs:
 
     def _invalidate_catalog(self, member: str) -> None:
         self._requests.pop(member, None)
-        self._catalogs.pop(member, None)
+        if (catalog := self._catalogs.pop(member, None)) is not None:
+            self._invalidated_tables[member] = catalog.tables
+
+    def get_invalidated_tables(self, member: str) -> Sequence[PublishedTable]:
+        """Return the tables in the last invalidated catalog of `member`, with stale columns."""
+        return self._invalidated_tables.get(member, ())
 
     def prefetch_catalogs(self, members: Iterable[str]) -> None:
         """Start the requests that `get_catalogs` would wait for."""

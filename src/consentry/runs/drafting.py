@@ -3,6 +3,8 @@
 import asyncio
 from collections.abc import Callable, Sequence
 
+from msgspec import structs
+
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.messages import PrestartTemplate
 from consentry.consent.resources import Resources
@@ -37,6 +39,7 @@ from consentry.transport.interface import Lane, Peer
 _DEFAULT_ESCROW_COUNT = 4
 
 _RequestFactory = Callable[[dict[str, Catalog]], PlanRequest]
+_StaleTables = dict[tuple[str, str], PublishedTable]  # By unreachable owner and table name
 
 
 class Drafter:
@@ -141,14 +144,26 @@ class Drafter:
         """Return a function that completes the planner's request from the owners' catalogs."""
         queries = (*([(RESULT_QUERY, draft.sql)] if draft.sql else []), *draft.inputs.items())
         table_names = await self._resources.engine.find_tables(queries)
-        return lambda catalogs: PlanRequest(
-            queries,
-            tuple(_create_schema(name, draft.owners, catalogs) for name in table_names),
-            tuple((parameter.name, parameter.type) for parameter in parameters),
-            draft.reuse.save if draft.reuse else (),
-            draft.share_join_keys,
-            _create_guard(self._resources.member, draft, table_names, catalogs),
-        )
+
+        def create_request(catalogs: dict[str, Catalog]) -> PlanRequest:
+            # An unreachable owner refuses a contract without its limits, which rarely change.
+            stale_tables = {
+                (owner, table.name): table
+                for owner in draft.owners
+                if owner not in catalogs
+                for table in self._catalogs.get_invalidated_tables(owner)
+            }
+            schemas = (_create_schema(name, draft.owners, catalogs) for name in table_names)
+            return PlanRequest(
+                queries,
+                tuple(_add_stale_subject(schema, stale_tables) for schema in schemas),
+                tuple((parameter.name, parameter.type) for parameter in parameters),
+                draft.reuse.save if draft.reuse else (),
+                draft.share_join_keys,
+                _create_guard(self._resources.member, draft, table_names, catalogs, stale_tables),
+            )
+
+        return create_request
 
     async def _prefetch_plan(self, owners: Sequence[str], create_request: _RequestFactory) -> None:
         """Fill the plan cache. The owners' schemas are usually equal, so it is then a hit."""
@@ -242,15 +257,18 @@ def _create_guard(
     draft: ContractDraft,
     table_names: Sequence[tuple[str | None, str]],
     catalogs: dict[str, Catalog],
+    stale_tables: _StaleTables,
 ) -> GroupGuard | None:
     """Return how the owners that set a `min_group_size` require the groups to be measured."""
+
+    def has_limit(owner: str, name: str) -> bool:
+        if owner in catalogs:
+            return _find_table(catalogs[owner], name).has_min_group_size
+        return (owner, name) in stale_tables and stale_tables[owner, name].has_min_group_size
+
     limiting_owners = {
         (holder, name): [
-            owner
-            for owner in draft.owners
-            if holder in (None, owner)
-            and owner in catalogs
-            and _find_table(catalogs[owner], name).has_min_group_size
+            owner for owner in draft.owners if holder in (None, owner) and has_limit(owner, name)
         ]
         for holder, name in table_names
     }
@@ -261,6 +279,15 @@ def _create_guard(
     limiting = set().union(*limiting_owners.values())
     uncounted = (owner for owner in draft.owners if owner in interested and limiting != {owner})
     return GroupGuard(tables, tuple(sorted(uncounted)), draft.omit_small_groups)
+
+
+def _add_stale_subject(schema: TableSchema, stale_tables: _StaleTables) -> TableSchema:
+    """Give `schema` an unreachable owner's subject, if it has that column and no other subject."""
+    names = {column.name.lower() for column in schema.columns}
+    for table in stale_tables.values():
+        if schema.subject is None and table.name == schema.table and table.subject in names:
+            return schema if schema.owner else structs.replace(schema, subject=table.subject)
+    return schema
 
 
 def _find_table(catalog: Catalog, name: str) -> PublishedTable:

@@ -33,3 +33,27 @@ def test_run_waits_for_the_owner_which_then_checks_its_own_table(create_alliance
     alliance.restart_node("bank_03", 0)
     assert run.fetch_result(TIMEOUT_SECONDS).num_rows == 3
     assert_refused(mismatched_run, "input_unavailable", "bank_03")
+
+
+def test_run_keeps_the_group_size_of_an_invalidated_catalog(create_alliance):
+    alliance = create_alliance(
+        bank_count=3, nodes_per_bank=1, synthetic_row_count=0, policy=create_policy()
+    )
+    for bank in alliance.banks:
+        alliance.connect(bank, "admin").load_table("shared", pa.table({"Customer": range(9)}))
+    limits = {"shared": {"min_group_size": 5, "subject": "Customer"}}
+    alliance.connect("bank_03", "officer").apply_policy(create_policy(tables=limits))
+    analyst = alliance.connect("bank_01")
+    large, small = (
+        create_contract(escrows=None, sql=f"SELECT count(*) AS n FROM alliance.shared {clause}")
+        for clause in ("", "WHERE customer < 4")
+    )
+    analyst.submit(large).fetch_result(TIMEOUT_SECONDS)
+    alliance.connect("bank_03", "admin").load_table("unrelated", pa.table({"amount": [1]}))
+    alliance.kill_node("bank_03", 0)
+
+    large_run, small_run = analyst.submit(large), analyst.submit(small)
+
+    alliance.restart_node("bank_03", 0)
+    assert large_run.fetch_result(TIMEOUT_SECONDS).to_pylist() == [{"n": 27}]
+    assert_refused(small_run, "postcondition_failed")
