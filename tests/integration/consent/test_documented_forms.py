@@ -81,8 +81,8 @@ def test_safe_form_cannot_join_on_the_protected_column(analyst):
         "SEMI JOIN {0} ON account_id = counterparty_account_id AND customer_id <= amount",
         "WHERE amount = 0 OR counterparty_account_id IN (SELECT account_id FROM {0})",
         "WHERE amount < 100 AND EXISTS (FROM {0})",
-        "WHERE counterparty_account_id NOT IN (SELECT account_id FROM bank_02.accounts "
-        "WHERE customer_id > 2 * (SELECT avg(customer_id) FROM {0}))",
+        "WHERE counterparty_account_id IN (SELECT account_id FROM bank_02.accounts "
+        "WHERE customer_id <= 2 * (SELECT avg(customer_id) FROM {0}))",
     ],
     ids=["semi_join", "or", "exists", "average"],
 )
@@ -99,3 +99,15 @@ def test_subquery_counts_customers_and_not_their_accounts(alliance, analyst, cla
 
     assert fetch_rows(start_run("NO")) == [(sum(range(100)),)]
     assert_refused(start_run("SE"), "postcondition_failed")
+
+
+def test_negated_subquery_does_not_count_the_accounts_of_one_customer(alliance, analyst):
+    officer = alliance.connect("bank_02", "officer")
+    run = submit_query(
+        analyst,
+        "SELECT sum(amount) FROM bank_02.transactions WHERE counterparty_account_id NOT IN "
+        "(SELECT account_id FROM bank_02.accounts WHERE customer_id <> 100)",
+    )
+    wait_for_review(officer, run)
+    officer.approve(run.contract_id)
+    assert_refused(run, "postcondition_failed")
