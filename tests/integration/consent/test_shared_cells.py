@@ -92,7 +92,11 @@ class SharedTable:
         return {item.details["receiver"] for item in self.releases}
 
     def list_files(self, node_index):
-        holdings = self.alliance.connect(OWNERS[0], "officer").list_holdings(1000)
+        holdings = (
+            holding
+            for owner in OWNERS
+            for holding in self.alliance.connect(owner, "officer").list_holdings(1000)
+        )
         directory = get_node_directory(self.alliance.directory, ESCROW, node_index)
         paths = (
             directory / "engine/retained" / h.object_id for h in holdings if self.name in h.tables
@@ -151,9 +155,10 @@ def test_single_job_reads_the_cells_of_other_nodes_unless_they_are_damaged(table
     (receiver,) = table.list_receivers()
     other_indexes = {0, 1, 2} - {int(receiver.partition("/")[2])}
     paths = [path for index in other_indexes for path in table.list_files(index)]
-    assert paths
+    assert all(table.list_files(index) for index in other_indexes)
     for path in paths:
         path.write_bytes(bytes(path.stat().st_size))
+    # At least two parts are damaged, and the smallest adds 45% to `warm_bytes`.
     assert table.run_query(sql, parameters) > 1.5 * warm_bytes
     wait_until(lambda: not all(path.exists() for path in paths))
 
