@@ -29,7 +29,7 @@ _LIST_LITERAL = re.compile(
     rf"""{STRING_LITERAL_PATTERN}|(?:\bin\s*|\w)?\[(?:{STRING_LITERAL_PATTERN}|[^\[\]"'])*\]"""
 )
 _TIME_LITERAL = re.compile(r"(\d{1,9}):(\d\d?)(?::(\d\d?(?:\.\d{0,6})?))?", re.ASCII)
-_PATTERN_ARGUMENT = re.compile(rf"\bmatches\s*\(\s*[rR]?{STRING_LITERAL_PATTERN}")
+_PATTERN_ARGUMENT = re.compile(rf"\b(?:matches|duration)\s*\(\s*[rR]?{STRING_LITERAL_PATTERN}")
 _ITEM_ACCESS = re.compile(r"\.(all|exists|exists_one|filter|map)\s*\(|\bin\s+contract\.|[\w\]]\[\d")
 
 

@@ -28,6 +28,10 @@ _ROUNDING_CONTEXT = Context(prec=39)
 _TIME_TEXT = re.compile(r"\d{1,2}(:\d{1,2}){1,2}(?!\d)", re.ASCII)
 _NUMBER_LITERAL = re.compile(r"(?<![\w.])-?\d+(?:\.\d+)?(?:[eE][-+]?\d+)?")
 _TOKEN = re.compile(rf"{STRING_LITERAL_PATTERN}|&&|\|\||\w+(?:\s*\()?|.", re.DOTALL)
+_SIZE_TEST = re.compile(r"\bsize\s*\([\w.\s]*\)\s*[<>=!]=?\s*\d+(?![\w.])")
+# A whole term that gives an optional parameter a default. Its groups are the two branches.
+_BRANCH = r"((?:[^()?:]|\((?:[^()]|\([^()]*\))*\))*)"
+_PRESENCE_TEST = re.compile(rf"[&|(!\s]*has\([\w.\s]*\)\s*\?{_BRANCH}:{_BRANCH}[)\s]*")
 _BOOLEAN_TEXTS = {"true": ("true", "t", "yes", "y", "1"), "false": ("false", "f", "no", "n", "0")}
 
 
@@ -91,7 +95,15 @@ def _round_value(value: Any, scale: int, mode: str) -> Any:
 
 
 def _select_terms(terms: list[str], name: str) -> str:
-    return " ".join(filter(re.compile(rf"parameters\W+{re.escape(name)}\b").search, terms))
+    selected = filter(re.compile(rf"parameters\W+{re.escape(name)}\b").search, terms)
+    return " ".join(map(_remove_uncompared_literals, selected))
+
+
+def _remove_uncompared_literals(term: str) -> str:
+    """Remove the Boolean branches that are the result of `term`, and each bound of a `size`."""
+    if match := _PRESENCE_TEST.fullmatch(term):
+        term = ":".join(item for item in match.groups() if item.strip() not in _BOOLEAN_TEXTS)
+    return _SIZE_TEST.sub("", term)
 
 
 def _split_terms(expression: str) -> list[str]:

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from consentry.model.plan import PlanRequest
 from consentry.model.sql import normalize_tokens
 
-_OPERATOR = r"(?:[-+*/%<>=!]+|(?:not )?i?like|between)"
+_OPERATOR = r"(?:[-+*/%<>=!]+|(?:not )?i?like|between|is (?:not )?distinct from)"
 _COLUMN = r"\w+(?: \. \w+)?"
 _OPERAND = rf"(?:{_COLUMN}|''|\$\w+|(?:lower|upper|trim) \( {_COLUMN} \))"
 _TYPE = r"\w+(?: precision)?(?: \( \d+(?: , \d+)? \))?(?: \[ \])*"
@@ -20,10 +20,15 @@ _SCALAR_USES = (
     rf"(?<! in) {{0}}(?= (?:{_OPERATOR}|is) )",
     rf" in \( (?:{_OPERAND} , )*{{0}}(?= [,)])",
     r" (?:lower|upper|date_trunc) \( {0}(?= [,)])",
+    r" case {0}(?= when )",
     r" (?:limit|offset) {0}(?! (?:\[|\.|::))",
     rf" (?:contains|starts_with|ends_with|strftime|quantile\w*) \( {_OPERAND} , {{0}} \)",
 )
-_LIST_USES = (r" in {0}(?! ::)", r" (?:any|all|unnest|(?:list_)?contains) \( {0}(?= [,)])")
+_LIST_USES = (
+    r" in {0}(?! ::)",
+    r" (?:any|all|unnest|contains) \( {0}(?= [,)])",
+    r" (?:array|list)_(?:contains|has|has_any|position) \( {0}(?= [,)])",
+)
 _SEARCH_USES = (
     r"(?<! not) in (?:{0}(?! (?:\[|\.|::))|\( select unnest \( {0} \) \))",
     r" (?:= any|(?:list_)?contains) \( {0}(?= [,)])",
@@ -40,6 +45,7 @@ _LENGTH_USE = r" (?:len|length|array_length) \( {0} \)"
 _WRAPPERS = (
     rf"{{0}} :: {_TYPE}(?= )",
     rf"(?:try_)?cast \( {{0}} as {_TYPE} \)",
+    r"trim \( {0} \)",
     rf"(?:coalesce|ifnull) \( {{0}} , {_OPERAND} \)",
 )
 _TEXT_TYPE = r"(?:n?varchar|text|string|(?:bp)?char|character|json) (?!\[)"

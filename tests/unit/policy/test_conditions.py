@@ -364,7 +364,7 @@ def test_boolean_is_no_number_where_a_rule_needs_a_boolean(when, value):
     assert evaluate_policy(contract, rules=[rule]).action == "approve"
 
 
-def evaluate_list(sql, value):
+def evaluate_template(sql, value):
     contract = create_contract(sql=sql, values={"value": value})
     limits = {"value": {"values": ["inactive"]}}
     template = TEMPLATE | {"hash": get_template_hash(contract), "parameters": limits}
@@ -404,8 +404,8 @@ SEARCHES = [
     ],
 )
 def test_empty_list_in_a_negated_search_goes_to_review(sql, search):
-    assert evaluate_list(sql.format(search), []) == "review"
-    assert evaluate_list(sql.format(search), ["inactive"]) == "approve"
+    assert evaluate_template(sql.format(search), []) == "review"
+    assert evaluate_template(sql.format(search), ["inactive"]) == "approve"
 
 
 @pytest.mark.parametrize("search", SEARCHES)
@@ -420,4 +420,70 @@ def test_empty_list_in_a_negated_search_goes_to_review(sql, search):
     ],
 )
 def test_empty_list_in_a_term_of_the_outermost_filter_is_approved(sql, search):
-    assert evaluate_list(sql.format(search), []) == "approve"
+    assert evaluate_template(sql.format(search), []) == "approve"
+
+
+def evaluate_rule(when, value):
+    rule = RULE | {"when": when.format("contract.parameters.value")}
+    return evaluate_policy(create_contract(values={"value": value}), rules=[rule]).action
+
+
+@pytest.mark.parametrize(
+    ("when", "value", "excluded_value"),
+    [
+        (
+            'timestamp({0}) - timestamp("2026-11-01T00:00:00Z") <= duration("720h")',
+            "2026-11-05T00:00:00Z",
+            "2026-12-05T00:00:00Z",
+        ),
+        ("has({0}) ? {0} <= 30 : true", 1, 31),
+        ("!has({0}) ? true : {0} <= 30", 1, 31),
+        ("contract.max_runs < 9 && (has({0}) ? {0} <= 30 : true) && true", 1, 31),
+        ("has({0}) ? size({0}) == 2 : false", "NO", "NOR"),
+        ("size({0}) <= 10", "0000000010", "00000000010"),
+        ("{0}.size() <= 10", "0000000010", "00000000010"),
+    ],
+)
+def test_literal_that_is_not_compared_with_a_parameter_is_no_reading(when, value, excluded_value):
+    assert evaluate_rule(when, value) == "approve"
+    assert evaluate_rule(when, excluded_value) == "review"
+
+
+@pytest.mark.parametrize(
+    ("when", "value"),
+    [
+        ("has({0}) ? {0} != true : true", "yes"),
+        ("{0} != (has({0}) ? true : false)", "yes"),
+        ("(has({0}) ? true : false) != {0}", "yes"),
+        ("size({0}) <= 10 ? {0} != 10 : false", "010"),
+    ],
+)
+def test_compared_literal_beside_another_is_still_a_reading(when, value):
+    assert evaluate_rule(when, value) == "review"
+
+
+@pytest.mark.parametrize(
+    ("condition", "value", "expected_action"),
+    [
+        ("status = trim($value)", "inactive", "approve"),
+        ("CASE $value WHEN 'inactive' THEN a END", "inactive", "approve"),
+        ("status IS NOT DISTINCT FROM $value", "inactive", "approve"),
+        ("array_contains($value, status)", ["inactive"], "approve"),
+        ("list_has($value, status)", ["inactive"], "approve"),
+        ("list_has_any($value, [status])", ["inactive"], "approve"),
+        ("list_position($value, status) > 0", ["inactive"], "approve"),
+        ("contains(trim($value), status)", "inactive", "review"),
+        ("status IS DISTINCT FROM $value[1]", "inactive", "review"),
+        ("status IS DISTINCT FROM $value::TEXT", ["inactive"], "review"),
+        ("list_position($value, status) IS NULL", [], "review"),
+    ],
+)
+def test_calls_on_other_columns_do_not_affect_a_listed_value(condition, value, expected_action):
+    sql = f"SELECT id::VARCHAR FROM t WHERE {condition} AND length(memo) > 3"
+    assert evaluate_template(sql, value) == expected_action
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an alias may reach every call")
+def test_listed_value_as_a_label_is_approved_beside_a_call_on_another_column():
+    sql = "SELECT $value AS label FROM t WHERE length(memo) > 3"
+    assert evaluate_template(sql, "inactive") == "approve"
