@@ -26,7 +26,7 @@ _BULK_BYTES_MIN = 192 << 20  # Of all of the owner's stripes
 _OUTPUT_RANK_FACTOR = 16
 _UNQUEUED_BYTES_MAX = 256 << 10  # Less than a round trip of the link's time
 _LINK_HOLD_SECONDS_MAX = 0.5  # For one segment. A slower receiver must not keep the link idle
-# Bulk scanners get only idle CPU time. After such a wait, a stream queues with the small ones.
+# After this long without output, a bulk stream queues with the small ones.
 _STARVATION_SECONDS = 60.0
 _STALL_CHECK_SECONDS = 2.0
 _PARALLEL_COST_MIN = 16 << 20  # Below this, starting a second scanner takes longer than the scans

@@ -21,6 +21,9 @@ from consentry.model.errors import ConsentryError, ErrorInfo, UnavailableError
 ResultT = TypeVar("ResultT")
 
 WORKER_FAILURE_COUNT_MAX = 3  # Of one job. A further attempt would probably fail too
+# With a larger increment, or with `SCHED_IDLE`, other busy processes starve the worker. See
+# journal/bugs/idle_priority_starves_large_runs.md.
+_BACKGROUND_NICENESS_INCREMENT = 3
 
 _logger = logging.getLogger(__name__)
 
@@ -69,6 +72,7 @@ class Worker:
         self._last_call_id = 0
         self.is_trusted = True  # If false, the process runs contract code: its text is not logged
         self.is_demoted = False
+        self._is_in_background = False
         self.spill_directory: Path | None = None
         self.exited: asyncio.Future[None] = self._loop.create_future()
         self._channel.attach(self._handle_reply, self._handle_channel_error)
@@ -108,15 +112,16 @@ class Worker:
             self.move_to_background()
 
     def move_to_background(self) -> None:
-        """Let all threads yield to every other process. Only a privileged one could undo this.
-
-        A high niceness is not enough: the kernel then leaves a quarter of the cores to such threads
-        while others wait (journal/scheduling.md).
-        """
-        with contextlib.suppress(FileNotFoundError):
+        """Halve the CPU weight of all threads, once. Only a privileged process could undo this."""
+        if self._is_in_background:
+            return
+        self._is_in_background = True
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            niceness = os.getpriority(os.PRIO_PROCESS, self.process_id)
+            niceness += _BACKGROUND_NICENESS_INCREMENT  # The kernel clamps it to 19.
             for thread_id in os.listdir(f"/proc/{self.process_id}/task"):
                 with contextlib.suppress(ProcessLookupError):
-                    os.sched_setscheduler(int(thread_id), os.SCHED_IDLE, os.sched_param(0))
+                    os.setpriority(os.PRIO_PROCESS, int(thread_id), niceness)
 
     def count_threads(self) -> int:
         with contextlib.suppress(OSError):  # The process has exited

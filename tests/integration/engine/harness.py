@@ -201,8 +201,12 @@ def run_pooled(owners, sql, parameters=None):
         return connection.sql(sql, params=parameters).to_arrow_table()
 
 
+def get_background_niceness():
+    return min(os.getpriority(os.PRIO_PROCESS, 0) + 13, 19)
+
+
 def is_in_background(process):
-    return os.sched_getscheduler(process.pid) == os.SCHED_IDLE
+    return process.nice() == get_background_niceness()
 
 
 async def wait_until(predicate, timeout_seconds=30):
