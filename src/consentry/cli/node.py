@@ -59,7 +59,7 @@ def status(directory: Path) -> None:
 def backup(directory: Path, backup_directory: Path) -> None:
     """Copy the stopped node in DIRECTORY to BACKUP_DIRECTORY, with its keys and tables.
 
-    Exits with 1 if a table part, result or archive file is missing or corrupt.
+    Exits with 1 if a key, certificate, table part, result or archive file is missing or corrupt.
     """
     if defect := _copy_node(directory, backup_directory):
         raise ConflictError(
@@ -99,15 +99,26 @@ def end_recovery(reason: str) -> None:
 
 
 def _copy_node(source: Path, destination: Path) -> str | None:
-    """Return a description of the files that the copy lacks, if any."""
+    """Return a description of the files that the copy lacks, if any.
+
+    Raises `ConflictError` if they include a key or certificate, which no peer supplies.
+    """
     from consentry.node.backup import copy_node_directory
+    from consentry.node.credential_checks import CREDENTIAL_FILE_NAMES
 
     if not (paths := copy_node_directory(source, destination)):
         return None
-    return (
+    defect = (
         f"{destination} is incomplete: {len(paths)} file(s) are missing, partial or corrupt, "
         f"such as {paths[0]}"
     )
+    if names := [name for name in CREDENTIAL_FILE_NAMES if name in paths]:
+        raise ConflictError(
+            f"{defect}. No node can use it. Keep your earlier backups. In {source}, replace "
+            f"{' and '.join(names)} from one of them, or from the output of "
+            "`consentry member replace-node`. Then repeat the command into a new directory"
+        )
+    return defect
 
 
 def _print_copy(destination: Path) -> None:

@@ -23,8 +23,10 @@ from consentry.node.config import (
     ENGINE_DIRECTORY_NAME,
     LEDGER_FILE_NAME,
     LOCK_FILE_NAME,
+    NodeConfig,
     load_config,
 )
+from consentry.node.credential_checks import list_corrupt_credentials
 from consentry.node.locking import lock_directory
 from consentry.node.provisioning import create_empty_directory
 from consentry.tables.blob_files import compute_checksums
@@ -49,8 +51,8 @@ def copy_node_directory(source: Path, destination: Path) -> list[str]:
     A node that starts from the copy catches up from its peers. If most nodes start from copies,
     later revocations may be lost, so they wait for an operator, and the member is then on hold.
 
-    Returns the relative paths of the files that the ledger lists, and that are missing or corrupt.
-    The ledger's path is followed by any table that it lacks records of.
+    Returns the relative paths of the missing or corrupt files: keys, certificates, and those that
+    the ledger lists. The ledger's path is followed by any table that it lacks records of.
     """
     config = load_config(source)
     if destination.resolve().is_relative_to(config.directory):
@@ -65,7 +67,7 @@ def copy_node_directory(source: Path, destination: Path) -> list[str]:
     destination.chmod(0o700)
     sync_tree(destination)  # Linux reports a failed write to one sync only.
     try:
-        missing_paths = _mark_and_verify_copy(destination, len(config.api_urls))
+        missing_paths = _mark_and_verify_copy(destination, config)
     except sqlite3.Error as error:
         path = destination / LEDGER_FILE_NAME
         raise UnavailableError(f"cannot copy the ledger to {path}: {error}") from error
@@ -76,19 +78,22 @@ def copy_node_directory(source: Path, destination: Path) -> list[str]:
     return sorted(missing_paths)
 
 
-def _mark_and_verify_copy(directory: Path, node_count: int) -> set[str]:
-    path = directory / LEDGER_FILE_NAME
+def _mark_and_verify_copy(directory: Path, config: NodeConfig) -> set[str]:
+    path, node_count = directory / LEDGER_FILE_NAME, len(config.api_urls)
     with closing(open_database(path, node_count, rebuilds_if_corrupt=True)) as database:
         was_initialized = database.set_initialized(False)
         if database.corruption is not None:
             database.delete_corrupt_records()
-    missing_paths = asyncio.run(_list_missing_files(directory, node_count, was_initialized))
+    missing_paths = asyncio.run(_list_missing_files(directory, config, was_initialized))
     if database.corruption is not None:
         missing_paths.add(LEDGER_FILE_NAME)
     return missing_paths
 
 
-async def _list_missing_files(directory: Path, node_count: int, was_initialized: bool) -> set[str]:
+async def _list_missing_files(
+    directory: Path, config: NodeConfig, was_initialized: bool
+) -> set[str]:
+    node_count = len(config.api_urls)
     store = Store(open_database(directory / LEDGER_FILE_NAME, node_count))
     try:
         for digest in store.archive.list_digests():
@@ -100,11 +105,14 @@ async def _list_missing_files(directory: Path, node_count: int, was_initialized:
         part_ids, incomplete_tables = _list_current_parts(store)
         for name in incomplete_tables:
             paths.add(f"{LEDGER_FILE_NAME} (table {name}: replace or drop it if this persists)")
+        intact_paths = []
         for blob in _iter_required_blobs(store, part_ids):
             path = directory / BLOB_DIRECTORY_NAME / blob.blob_id
             if not path.exists() or compute_checksums(path)[0] != blob.checksum:
                 paths.add(str(path.relative_to(directory)))
-        return paths
+            else:
+                intact_paths.append(path)
+        return paths | list_corrupt_credentials(directory, config.member, intact_paths)
     finally:
         await store.commits.close()
 

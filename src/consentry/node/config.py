@@ -1,5 +1,6 @@
 """The files in a node's directory, and its configuration."""
 
+import hashlib
 import json
 import os
 import tomllib
@@ -19,7 +20,7 @@ from consentry.engine.config import (
 from consentry.escrow.admission import RETAINED_BYTES
 from consentry.model.conversion import convert_document
 from consentry.model.errors import InvalidRequestError, NotFoundError
-from consentry.model.files import check_format_version, read_versioned_file
+from consentry.model.files import check_format_version, read_versioned_file, write_versioned_file
 from consentry.model.identity import NodeId
 from consentry.model.validation import check_range
 from consentry.node.authentication_config import OidcConfig
@@ -83,6 +84,10 @@ class MemberSecrets(Struct, frozen=True):
         return "MemberSecrets(...)"
 
 
+class _SecretsFile(MemberSecrets, frozen=True):
+    checksum: str | None = None  # Absent before release 0.5.0
+
+
 class NodeConfig(Struct, frozen=True, kw_only=True):
     directory: Path
     member: str
@@ -139,4 +144,20 @@ def _format_fields(fields: Mapping[str, object]) -> str:
 
 
 def load_secrets(directory: Path) -> MemberSecrets:
-    return read_versioned_file(directory / SECRETS_FILE_NAME, MemberSecrets)
+    path = directory / SECRETS_FILE_NAME
+    content = read_versioned_file(path, _SecretsFile)
+    if content.checksum not in (None, _compute_secrets_checksum(content)):
+        raise InvalidRequestError(
+            f"invalid {path}: the keys do not match their checksum; "
+            "copy the file from another node of the member, or from a backup"
+        )
+    return MemberSecrets(content.signing_key, content.storage_key)
+
+
+def write_secrets(directory: Path, keys: MemberSecrets) -> None:
+    content = _SecretsFile(keys.signing_key, keys.storage_key, _compute_secrets_checksum(keys))
+    write_versioned_file(directory / SECRETS_FILE_NAME, content)
+
+
+def _compute_secrets_checksum(keys: MemberSecrets) -> str:
+    return hashlib.sha256(keys.signing_key + keys.storage_key).hexdigest()[:16]

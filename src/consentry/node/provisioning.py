@@ -10,7 +10,7 @@ from nacl.signing import SigningKey
 
 from consentry.ledger.database import initialize_database
 from consentry.model.errors import ConflictError, InvalidRequestError
-from consentry.model.files import write_file, write_versioned_file
+from consentry.model.files import write_file
 from consentry.model.identity import MemberInfo, NodeAddress, NodeId
 from consentry.node import config
 from consentry.node.certificates import KeyPair, create_authority, issue_node_certificate
@@ -123,7 +123,7 @@ def write_node_directory(
     listen_host = endpoint.listen_host or endpoint.host
     listen = ListenAddresses(*(join_address(listen_host, port) for port in endpoint.ports))
     write_node_certificate(directory / config.CERTIFICATE_FILE_NAME, identity, index)
-    write_versioned_file(directory / config.SECRETS_FILE_NAME, identity.secrets)
+    config.write_secrets(directory, identity.secrets)
     write_bootstrap_roster(directory, roster)
     if is_first_start:
         initialize_database(directory / config.LEDGER_FILE_NAME, len(identity.endpoints))

@@ -1,22 +1,32 @@
 """`node backup` succeeds only if the copy has what its ledger lists."""
 
 import asyncio
+import base64
 import errno
+import io
+import json
 import os
 import sqlite3
 from contextlib import closing
+from datetime import timedelta
 
 import pytest
 from click.testing import CliRunner
 
 from consentry.cli.main import main
+from consentry.engine.encryption import ObjectWriter, derive_object_key
+from consentry.engine.messages import ObjectFile
 from consentry.ledger.archive.format import Manifest, compute_file_digest, encode_index
 from consentry.ledger.database import open_database
 from consentry.ledger.interface import Record
 from consentry.ledger.store import Store
 from consentry.model.encoding import encode
+from consentry.model.files import write_versioned_file
 from consentry.model.storage import TableInfo
 from consentry.node import backup
+from consentry.node.certificates import create_authority, issue_node_certificate
+from consentry.node.config import load_secrets
+from consentry.node.credential_checks import CREDENTIAL_FILE_NAMES
 from consentry.node.member_directory import MemberDirectory
 from consentry.node.provisioning import Endpoint
 from consentry.tables.blob_files import BlobDirectory
@@ -181,3 +191,104 @@ def test_sqlite_error_of_a_backup_names_the_ledger(directory, tmp_path, monkeypa
     result = run_node_command("backup", directory, tmp_path / "backup")
     assert (result.exit_code, "ledger.db: disk I/O error" in result.output) == (1, True)
     assert not (tmp_path / "backup" / "node.toml").exists()
+
+
+def assert_backup_fails(directory, tmp_path, name):
+    result = run_node_command("backup", directory, tmp_path / "backup")
+    assert (result.exit_code, name in result.output) == (1, True), result.output
+
+
+@pytest.mark.parametrize("byte_count", [None, 0, 100])
+@pytest.mark.parametrize("name", CREDENTIAL_FILE_NAMES)
+def test_missing_or_truncated_credential_fails_both_commands(directory, tmp_path, name, byte_count):
+    data = (directory / name).read_bytes()
+    if byte_count is None:
+        (directory / name).unlink()
+    else:
+        os.truncate(directory / name, byte_count)
+    assert_backup_fails(directory, tmp_path, name)
+    result = run_node_command("restore", tmp_path / "backup", tmp_path / "unusable")
+    assert (result.exit_code, name in result.output) == (1, True), result.output
+    (tmp_path / "backup" / name).write_bytes(data)
+    assert run_node_command("restore", tmp_path / "backup", tmp_path / "restored").exit_code == 0
+
+
+def flip_base64_bit(text, offset):
+    data = bytearray(base64.b64decode(text))
+    data[offset] ^= 1
+    return base64.b64encode(data).decode()
+
+
+def corrupt_secret(directory, field_name):
+    path = directory / "secrets.json"
+    document = json.loads(path.read_text())
+    path.write_text(json.dumps(document | {field_name: flip_base64_bit(document[field_name], 0)}))
+
+
+def remove_secrets_checksum(directory):
+    """Write `secrets.json` as release 0.4.0 did."""
+    write_versioned_file(directory / "secrets.json", load_secrets(directory))
+
+
+@pytest.mark.parametrize(
+    ("field_name", "has_checksum"),
+    [
+        ("signing_key", True),
+        ("storage_key", True),
+        ("signing_key", False),
+        pytest.param(
+            "storage_key",
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="no checksum or result verifies the key"
+            ),
+        ),
+    ],
+)
+def test_backup_of_a_corrupt_secret_fails(directory, tmp_path, field_name, has_checksum):
+    if not has_checksum:
+        remove_secrets_checksum(directory)
+    corrupt_secret(directory, field_name)
+    assert_backup_fails(directory, tmp_path, "secrets.json")
+
+
+def test_storage_key_without_a_checksum_must_decrypt_a_result(directory, tmp_path):
+    blob_id, files = "a" * 32, BlobDirectory(directory / "blobs")
+    with io.FileIO(files.get_path(blob_id), "x") as file:
+        key = derive_object_key(load_secrets(directory).storage_key, blob_id)
+        ObjectWriter(ObjectFile(file, key)).write_record(b"rows", is_last=True)
+
+    async def store_record():
+        store = Store(open_database(directory / "ledger.db", 1))
+        value = encode(LiveBlob(files.describe(blob_id), 1e11))
+        store.store_records([Record(f"blob/{blob_id}", value, 0.0, "blobs")])
+        await store.commits.close()
+
+    asyncio.run(store_record())
+    remove_secrets_checksum(directory)
+    assert run_node_command("backup", directory, tmp_path / "intact").exit_code == 0
+    corrupt_secret(directory, "storage_key")
+    assert_backup_fails(directory, tmp_path, "secrets.json")
+
+
+@pytest.mark.parametrize("defect", ["other_authority", "other_key", "private_scalar"])
+def test_backup_of_an_unusable_certificate_fails(member, directory, tmp_path, defect):
+    pair = issue_node_certificate(member.load_identity().authority, 0, [])
+    other_pair = issue_node_certificate(create_authority("bank_01"), 0, [])
+    lines = pair.key_pem.split("\n")
+    lines[1] = flip_base64_bit(lines[1], 47)  # PKCS #8 has the scalar at offsets 36 to 67.
+    texts = {
+        "other_authority": other_pair.certificate_pem + other_pair.key_pem,
+        "other_key": pair.certificate_pem + other_pair.key_pem,
+        "private_scalar": pair.certificate_pem + "\n".join(lines),
+    }
+    (directory / "node.pem").write_text(texts[defect])
+    assert_backup_fails(directory, tmp_path, "node.pem")
+
+
+@pytest.mark.parametrize("validity_hours", [-1, 1])
+def test_renewed_or_expired_certificate_is_restored(member, directory, tmp_path, validity_hours):
+    authority = member.load_identity().authority
+    pair = issue_node_certificate(authority, 0, [], timedelta(hours=validity_hours))
+    (directory / "node.pem").write_text(pair.certificate_pem + pair.key_pem)
+    assert run_node_command("restore", directory, tmp_path / "restored").exit_code == 0
