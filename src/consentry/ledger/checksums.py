@@ -78,15 +78,23 @@ def _compute_state_checksum(connection: sqlite3.Connection) -> int:
     return zlib.crc32(msgspec.msgpack.encode(tables))
 
 
+def has_column_checksums(connection: sqlite3.Connection) -> bool:
+    """Return whether the migration to schema version 5 has finished."""
+    (version,) = connection.execute("PRAGMA user_version").fetchone()
+    statement = "SELECT checksum FROM redo_log"
+    return bool(version >= 5 and connection.execute(statement).fetchone() != (None,))
+
+
+def migrate_checksum(locator: bytes, *row: Any) -> Any:
+    """Return the checksum of schema version 5 for `row`, unless its key is corrupt."""
+    return compute_stored_checksum(row) if locator == compute_locator(row[1]) else row[2]
+
+
 def add_missing_checksums(connection: sqlite3.Connection) -> None:
     """Finish the migration to schema version 5, in steps that need little free space."""
-    if connection.execute("SELECT checksum FROM redo_log").fetchone() != (None,):
+    if has_column_checksums(connection):
         return
     verify_structure(connection)  # The new checksums must not cover corrupt columns.
-
-    def migrate_checksum(locator: bytes, *row: Any) -> Any:
-        return compute_stored_checksum(row) if locator == compute_locator(row[1]) else row[2]
-
     connection.create_function("migrate_checksum", -1, migrate_checksum)
     sequence = 0
     statement = "SELECT min(sequence) FROM records WHERE sequence >= ?"
@@ -111,8 +119,9 @@ def verify_database(connection: sqlite3.Connection) -> str | None:
     return next(map(describe_corrupt_row, _iter_corrupt_sequences(connection)), None)
 
 
-def verify_structure(connection: sqlite3.Connection) -> None:
-    (result,) = connection.execute("PRAGMA integrity_check(1)").fetchone()
+def verify_structure(connection: sqlite3.Connection, table_name: str | None = None) -> None:
+    """Check one table with its indexes, or the whole database up to its first defect."""
+    (result,) = connection.execute(f"PRAGMA integrity_check({table_name or 1})").fetchone()
     if result != "ok":
         raise sqlite3.DatabaseError(describe_corruption(result))
 

@@ -19,9 +19,10 @@ from consentry.ledger.archive.files import DIRECTORY_NAME, ArchiveDirectory, Arc
 from consentry.ledger.checksums import (
     delete_corrupt_rows,
     delete_dangling_open_rows,
+    has_column_checksums,
     verify_database,
 )
-from consentry.ledger.rebuilding import rebuild_database
+from consentry.ledger.rebuilding import repair_index, salvage_records
 from consentry.ledger.redo_log import FILE_COUNT, FRAME_ID_LIMIT, Checkpoint, RedoLog
 from consentry.ledger.schema import (
     REPLICA_ROW_KEY,
@@ -29,6 +30,7 @@ from consentry.ledger.schema import (
     Table,
     apply_changes,
     prepare_schema,
+    verify_node_count,
 )
 from consentry.model.errors import ConflictError, UnavailableError
 from consentry.model.files import sync_paths
@@ -130,15 +132,8 @@ class FileDatabase:
                 # Overwriting the freed pages would double the writes of a migration.
                 "PRAGMA secure_delete = OFF;"
             )
-            prepare_schema(self._writer, node_count, secrets.randbelow(FRAME_ID_LIMIT))
+            self.corruption = _prepare_database(self._writer, path, node_count, rebuilds_if_corrupt)
             self._writer.execute(f"PRAGMA busy_timeout = {_BUSY_TIMEOUT_MILLISECONDS_MAX}")
-            try:
-                self.corruption = verify_database(self._writer)
-            except sqlite3.DatabaseError as error:
-                if not rebuilds_if_corrupt:
-                    raise
-                rebuild_database(self._writer, node_count, Path(f"{path}.rebuilt"))
-                self.corruption = str(error)
             if self.corruption is not None:
                 _logger.error("%s", self.corruption)
             delete_dangling_open_rows(self._writer)
@@ -261,6 +256,27 @@ class FileDatabase:
             raise SyncError(*error.args) from error
         self._file_sizes[file_index] = max(self._file_sizes[file_index], offset)
         self._sync_seconds += (time.monotonic() - started_at - self._sync_seconds) / 4
+
+
+def _prepare_database(
+    connection: sqlite3.Connection, path: Path, node_count: int, rebuilds_if_corrupt: bool
+) -> str | None:
+    """Migrate and verify the database. Return a description of any damage to its contents."""
+    try:
+        prepare_schema(connection, node_count, secrets.randbelow(FRAME_ID_LIMIT))
+        return verify_database(connection)
+    except sqlite3.DatabaseError as error:
+        temporary_path = Path(f"{path}.rebuilt")
+        if repair_index(connection, node_count, temporary_path):
+            _logger.warning("rebuilt a corrupt index of %s without loss; check the disk", path)
+            defect = None
+        elif rebuilds_if_corrupt and has_column_checksums(connection):
+            salvage_records(connection, node_count, temporary_path)
+            defect = str(error)
+        else:
+            raise
+    verify_node_count(connection, node_count)
+    return verify_database(connection) or defect
 
 
 def _connect(path: Path, cache_kib: int, cached_statements: int) -> sqlite3.Connection:

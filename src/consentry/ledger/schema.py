@@ -140,14 +140,18 @@ def prepare_schema(connection: sqlite3.Connection, node_count: int, first_frame_
             f"BEGIN; {''.join(migrations)} PRAGMA user_version = {SCHEMA_VERSION}; COMMIT;"
             "PRAGMA wal_checkpoint(TRUNCATE);"  # The WAL holds a copy of every record.
         )
+    verify_node_count(connection, node_count)
+    add_missing_checksums(connection)
+    for name, target in _INDEX_COPIES.items():
+        connection.execute(f"CREATE INDEX IF NOT EXISTS {INDEX_COPY_PREFIX}{name} ON {target}")
+
+
+def verify_node_count(connection: sqlite3.Connection, node_count: int) -> None:
     (stored_count,) = connection.execute("SELECT node_count FROM replica").fetchone()
     if stored_count != node_count:
         raise ConflictError(
             f"the ledger was created for {stored_count} nodes, but the member has {node_count}"
         )
-    add_missing_checksums(connection)
-    for name, target in _INDEX_COPIES.items():
-        connection.execute(f"CREATE INDEX IF NOT EXISTS {INDEX_COPY_PREFIX}{name} ON {target}")
 
 
 def apply_changes(connection: sqlite3.Connection, changed_rows: ChangedRows, frame_id: int) -> None:

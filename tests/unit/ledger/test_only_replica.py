@@ -2,7 +2,7 @@
 
 import asyncio
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
@@ -185,3 +185,34 @@ def test_key_with_invalid_utf8_is_restored_from_its_locator(path, key):
     assert decode_locator(compute_locator(key)) == key
     run_with_store(path, lambda store: store_record(store, key))
     assert [entry.key for entry in run_with_store(path, list_entries)] == [key]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a query compares only two copies")
+def test_running_replica_detects_identical_damage_to_both_copies_of_an_index(path):
+    async def verify_listing(store):
+        statement = "SELECT rootpage FROM sqlite_schema WHERE name GLOB '*records_by_topic'"
+        for (page,) in store.commits.read(statement):
+            flip_bit(path, (page - 1) * 4096 + CELL_COUNT_OFFSET)
+        store.commits.read("PRAGMA shrink_memory")
+        with suppress(UnavailableError):
+            assert len(QUERIES["topic"](store.index)) == len(RECORDS)
+
+    run_with_store(path, write_records)
+    run_with_store(path, verify_listing)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals an interrupted write")
+def test_damage_to_both_copies_of_the_last_frame_is_detected(path, tmp_path):
+    async def write_frame(store):
+        await store_record(store, "a", b"acknowledged")
+        return copy_files(path, tmp_path / "crashed")
+
+    async def verify_state(store):
+        assert await list_keys(store) == ["a"] or not store.is_initialized
+
+    copy_path = run_with_store(path, write_frame)
+    log_path = copy_path.with_name("ledger.db-redo0")
+    first_offset, second_offset = list_offsets(log_path.read_bytes(), b"acknowledged")
+    flip_bit(log_path, first_offset)
+    flip_bit(log_path, second_offset)
+    run_with_store(copy_path, verify_state)

@@ -1,4 +1,4 @@
-"""A backup's copy of a corrupt database keeps every intact record."""
+"""A start repairs a corrupt index, and a backup keeps every intact record of a corrupt database."""
 
 import sqlite3
 from contextlib import closing
@@ -7,6 +7,7 @@ import pytest
 
 from consentry.ledger.database import open_database
 from consentry.ledger.interface import Record
+from consentry.ledger.schema import TABLE_LAYOUTS, Table
 from consentry.model.errors import UnavailableError
 from tests.unit.ledger.test_corruption import flip_bit, list_offsets
 from tests.unit.ledger.test_only_replica import (
@@ -62,11 +63,19 @@ def test_corrupt_column_loses_at_most_its_record(path, text):
         assert all(record in RECORDS for record in records)
 
 
-def test_corrupt_state_is_not_rebuilt(path):
+@pytest.mark.parametrize(
+    "statement", ["UPDATE replica SET boot_hash = 7", "INSERT INTO registers VALUES ('key', x'c1')"]
+)
+def test_corrupt_state_prevents_the_start_and_is_omitted_from_a_backup(path, statement):
     with closing(sqlite3.connect(path)) as connection, connection:
-        connection.execute("UPDATE replica SET boot_hash = 7")
+        connection.execute(statement)
     with pytest.raises(UnavailableError, match="its state has a wrong checksum"):
-        open_database(path, 1, rebuilds_if_corrupt=True)
+        open_database(path, 1)
+    with closing(open_database(path, 1, rebuilds_if_corrupt=True)) as database:
+        assert "its state has a wrong checksum" in database.corruption
+        assert database.connection.execute("SELECT * FROM registers").fetchall() == []
+        assert not database.set_initialized(False)
+    assert list_rebuilt_records(path) == RECORDS
 
 
 def test_migration_computes_no_checksum_over_a_corrupt_indexed_column(path):
@@ -108,7 +117,7 @@ def downgrade_schema(path, version):
 def test_corrupt_ledger_keeps_its_schema_version(path, version):
     downgrade_schema(path, version)
     intact_data = path.read_bytes()
-    corrupt_root_page(path, "records_by_topic", CELL_COUNT_OFFSET)
+    corrupt_root_page(path, "records", CELL_COUNT_OFFSET)
     assert "is corrupt" in str(find_open_error(path, rebuilds_if_corrupt=False))
     with closing(sqlite3.connect(path)) as connection:
         assert connection.execute("PRAGMA user_version").fetchone() == (version,)
@@ -116,7 +125,6 @@ def test_corrupt_ledger_keeps_its_schema_version(path, version):
     assert list_rebuilt_records(path) == RECORDS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a backup rebuilds an index")
 def test_only_replica_starts_with_a_corrupt_index(path):
     corrupt_root_page(path, "records_by_topic", CELL_COUNT_OFFSET)
     assert find_open_error(path, rebuilds_if_corrupt=False) is None
@@ -141,9 +149,70 @@ def test_ledger_with_an_unreadable_table_page_is_rebuilt(path):
     assert run_with_store(path, read_records) == RECORDS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="schema 4 has no column checksums")
 def test_schema_4_ledger_with_a_corrupt_index_is_rebuilt(path):
     downgrade_schema(path, 4)
     corrupt_root_page(path, "records_by_topic", CELL_COUNT_OFFSET)
     assert find_open_error(path, rebuilds_if_corrupt=True) is None
     assert list_rebuilt_records(path) == RECORDS
+
+
+def read_all_rows(path):
+    with closing(open_database(path, 1)) as database:
+        assert database.corruption is None
+        names = ["redo_log", *(layout[0] for layout in TABLE_LAYOUTS.values())]
+        return [sorted(database.connection.execute(f"SELECT * FROM {name}")) for name in names]
+
+
+def list_index_pages(path, table_name="records"):
+    with closing(sqlite3.connect(path)) as connection:
+        statement = "SELECT rootpage FROM sqlite_schema WHERE (type, tbl_name) = (?, ?)"
+        rows = connection.execute(statement, ("index", table_name))
+        return [slice((page - 1) * 4096, page * 4096) for (page,) in rows]
+
+
+@pytest.mark.parametrize("header_offset", [0, CELL_COUNT_OFFSET])
+@pytest.mark.parametrize("version", [4, 5])
+def test_start_repairs_each_index_and_keeps_all_rows(path, version, header_offset):
+    with closing(open_database(path, 1)) as database:
+        rows = [{} for _ in Table]
+        rows[Table.REGISTERS]["key"] = ("key", b"vote")
+        database.write_rows(rows)
+        database.set_initialized(True)
+    expected = read_all_rows(path)
+    if version == 4:
+        downgrade_schema(path, version)
+    data = path.read_bytes()
+    for page in list_index_pages(path):
+        path.write_bytes(data)
+        flip_bit(path, page.start + header_offset)
+        path.with_name("ledger.db.rebuilt").write_text("of an interrupted rebuild")
+        assert read_all_rows(path) == expected
+
+
+@pytest.mark.parametrize("version", [4, 5])
+def test_start_fails_if_one_index_lists_a_row_that_the_table_lacks(path, version):
+    if version == 4:
+        downgrade_schema(path, version)
+    complete_data = path.read_bytes()
+    with closing(sqlite3.connect(path)) as connection, connection:
+        connection.execute("DELETE FROM records WHERE key = 'policy/4'")
+    data = path.read_bytes()
+    for page in list_index_pages(path) + list_index_pages(path, "open_records"):
+        path.write_bytes(data[: page.start] + complete_data[page] + data[page.stop :])
+        assert "is corrupt" in str(find_open_error(path, rebuilds_if_corrupt=False))
+
+
+@pytest.mark.parametrize("columns", [b"auditzcontracts", b"auditscontractz"])
+@pytest.mark.parametrize("version", [4, 5])
+def test_start_does_not_take_a_corrupt_column_for_a_corrupt_index(path, version, columns):
+    if version == 4:
+        downgrade_schema(path, version)
+    path.write_bytes(path.read_bytes().replace(b"auditscontracts", columns))
+    assert "is corrupt" in str(find_open_error(path, rebuilds_if_corrupt=False))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="schema 4 has no column checksums")
+def test_schema_4_ledger_with_a_corrupt_indexed_column_is_rebuilt(path):
+    downgrade_schema(path, 4)
+    path.write_bytes(path.read_bytes().replace(b"auditscontracts", b"auditscontractz"))
+    assert find_open_error(path, rebuilds_if_corrupt=True) is None
