@@ -20,8 +20,14 @@ from consentry.model.records import (
     get_sequence_key,
 )
 from consentry.model.storage import TableInfo
+from consentry.model.tasks import TaskSet
 from consentry.runtime.cache import LruCache
-from consentry.tables.change_lock import AppendBackoff, ChangeLock
+from consentry.tables.change_lock import (
+    APPEND_DELAY_SECONDS_MAX,
+    RESERVATION_SECONDS,
+    AppendBackoff,
+    ChangeLock,
+)
 from consentry.tables.records import (
     CATALOG_PREFIX,
     CATALOG_TOPIC,
@@ -63,6 +69,14 @@ class VersionedCatalog:
         key = CONTENTION_PREFIX + self._environment.create_id()
         with suppress(UnavailableError), self._ledger.expedite_operations():  # Reaches all nodes
             await self._ledger.append([Record(key, b"", self._environment.get_time())])
+
+    async def _renew_contention(self) -> None:
+        """Extend the delay of appends at all nodes, up to `APPEND_DELAY_SECONDS_MAX`."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout(APPEND_DELAY_SECONDS_MAX - RESERVATION_SECONDS / 2):
+                while True:
+                    await asyncio.sleep(RESERVATION_SECONDS / 2)
+                    await self._report_contention()
 
     async def read_current(self) -> CatalogVersion:
         """Return a version that is no older than any acknowledged change."""
@@ -180,13 +194,26 @@ class VersionedCatalog:
             key = get_sequence_key(CATALOG_PREFIX, successor.number)
             return Record(key, encode(successor), self._environment.get_time(), topic=CATALOG_TOPIC)
 
-        attempt_count = 0
+        attempt_count, start_time, loop = 0, 0.0, asyncio.get_running_loop()
 
         async def check_change() -> Record:
-            nonlocal attempt_count
+            nonlocal attempt_count, start_time
             attempt_count += 1
-            if expected_snapshot_id is not None and attempt_count > _UNCONTENDED_ATTEMPTS_MAX:
-                await self._report_contention()  # Appends can win without making it stale.
+            if attempt_count == 1:
+                start_time = loop.time()
+            is_slow = loop.time() - start_time > RESERVATION_SECONDS
+            is_contended = is_slow or attempt_count > _UNCONTENDED_ATTEMPTS_MAX
+            if expected_snapshot_id is None or not is_contended:
+                return await create_proposal()
+            await self._report_contention()  # Appends can win without making it stale.
+            renewals = TaskSet()
+            renewals.start(self._renew_contention())
+            try:
+                return await create_proposal()
+            finally:
+                renewals.cancel()
+
+        async def create_proposal() -> Record:
             while True:
                 # Every proposer publishes version n before it proposes n + 1. After this, the
                 # events of all versions up to `current` are therefore visible to a majority read.

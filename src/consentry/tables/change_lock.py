@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager, suppress
 from consentry.model.errors import StaleRequestError
 
 RESERVATION_SECONDS = 2.0
+APPEND_DELAY_SECONDS_MAX = 20.0  # Below the default timeout of a client
 
 
 class ChangeLock:
@@ -45,7 +46,7 @@ class AppendBackoff:
     """Delays this node's appends while another change is repeated, possibly at another node."""
 
     def __init__(self) -> None:
-        self._deadline = 0.0
+        self._deadline = self._deadline_max = 0.0
         self._has_ended = asyncio.Event()
         self._has_ended.set()
 
@@ -54,14 +55,20 @@ class AppendBackoff:
         return not self._has_ended.is_set() and asyncio.get_running_loop().time() < self._deadline
 
     def start_delay(self) -> None:
-        self._deadline = asyncio.get_running_loop().time() + RESERVATION_SECONDS
+        """Start a delay of `RESERVATION_SECONDS`, or extend the active one."""
+        now = asyncio.get_running_loop().time()
+        if not self.is_active:
+            self._deadline_max = now + APPEND_DELAY_SECONDS_MAX
+        self._deadline = min(now + RESERVATION_SECONDS, self._deadline_max)
         self._has_ended.clear()
 
     def end_delay(self) -> None:
         self._has_ended.set()
 
     async def wait_until_ended(self) -> None:
-        if self.is_active:
+        deadline = 0.0
+        while self.is_active and deadline < self._deadline:
+            deadline = self._deadline
             with suppress(TimeoutError):
-                async with asyncio.timeout_at(self._deadline):
+                async with asyncio.timeout_at(deadline):
                     await self._has_ended.wait()

@@ -405,12 +405,17 @@ def test_appends_at_another_node_do_not_starve_a_deletion(simulate):
 
 
 EXCEEDS_BACKOFF = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="appends pause for only 2 seconds"
+    strict=True, raises=AssertionError, reason="appends pause for only 20 seconds"
 )
 
 
-@pytest.mark.parametrize("delay_seconds", [1, pytest.param(3, marks=EXCEEDS_BACKOFF)])
-def test_appends_at_another_node_do_not_starve_a_slow_purge(simulate, delay_seconds):
+@pytest.mark.parametrize(
+    ("delay_seconds", "timeout_seconds"),
+    [(1, 15), (3, 15), (18, 90), pytest.param(25, 125, marks=EXCEEDS_BACKOFF)],
+)
+def test_appends_at_another_node_do_not_starve_a_slow_purge(
+    simulate, delay_seconds, timeout_seconds
+):
     async def run_scenario(machines):
         catalog = machines[0].tables._catalog
         list_versions_since = catalog.list_versions_since
@@ -428,7 +433,7 @@ def test_appends_at_another_node_do_not_starve_a_slow_purge(simulate, delay_seco
         loader = asyncio.ensure_future(append_rows())
         with mock.patch.object(catalog, "list_versions_since", list_versions_slowly):
             try:
-                async with asyncio.timeout(15):
+                async with asyncio.timeout(timeout_seconds):
                     while change is None:
                         try:
                             change = await delete_rows(
@@ -441,5 +446,35 @@ def test_appends_at_another_node_do_not_starve_a_slow_purge(simulate, delay_seco
             finally:
                 loader.cancel()
         assert change is not None
+
+    simulate(run_scenario, node_count=3)
+
+
+def test_purge_that_hangs_delays_appends_at_another_node_for_a_limited_time(simulate):
+    async def run_scenario(machines):
+        catalog, is_hung = machines[0].tables._catalog, asyncio.Event()
+        list_versions_since, appended_tables = catalog.list_versions_since, []
+
+        async def lose_first_attempt_and_hang(time):
+            if appended_tables:
+                is_hung.set()
+                await asyncio.Event().wait()
+            await asyncio.sleep(3)
+            appended_tables.append(await machines[2].load({"id": [2]}))
+            return await list_versions_since(time)
+
+        expected_id = (await machines[0].load({"id": [1]})).snapshot_id
+        with mock.patch.object(catalog, "list_versions_since", lose_first_attempt_and_hang):
+            purge = asyncio.ensure_future(
+                delete_rows(machines[0], "id = 1", purge=True, expected_snapshot_id=expected_id)
+            )
+            await is_hung.wait()
+            await asyncio.sleep(0.5)
+            append = asyncio.ensure_future(machines[2].load({"id": [3]}))
+            await asyncio.sleep(15)
+            assert not append.done()
+            await asyncio.wait_for(append, 8)
+            await asyncio.wait_for(machines[2].load({"id": [4]}), 3)
+            purge.cancel()
 
     simulate(run_scenario, node_count=3)
