@@ -202,7 +202,7 @@ def run_pooled(owners, sql, parameters=None):
 
 
 def get_background_niceness():
-    return min(os.getpriority(os.PRIO_PROCESS, 0) + 13, 19)
+    return min(os.getpriority(os.PRIO_PROCESS, 0) + 8, 19)
 
 
 def is_in_background(process):
