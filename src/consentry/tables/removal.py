@@ -49,12 +49,14 @@ class RowRemover:
             if outcome.upload is None or outcome.upload.catalog_version >= purge_version
         }
 
-    async def remove_matches(self, snapshot: Snapshot, condition: str) -> Removal:
+    async def remove_matches(
+        self, snapshot: Snapshot, condition: str, member_time: float
+    ) -> Removal:
         columns = snapshot.table.columns
 
         async def count_matches(parts: Sequence[Part]) -> None:
             counts = await self._parts.scan(
-                f"{_TASK_MODULE}:count_matches", parts, (columns, condition), list[int]
+                f"{_TASK_MODULE}:count_matches", parts, (columns, condition, member_time), list[int]
             )
             self._match_counts.update(zip(parts, counts, strict=True))
 
@@ -65,7 +67,7 @@ class RowRemover:
             upload, counts = await self._parts.rewrite(
                 f"{_TASK_MODULE}:remove_matches",
                 part,
-                (columns, condition, lengths),
+                (columns, condition, member_time, lengths),
                 self._catalog_version,
             )
             return _PartOutcome(counts, upload)

@@ -184,7 +184,7 @@ class TableUpkeep:
                     f"{_TASK_MODULE}:check_condition", arguments, type(None)
                 )
                 checked_columns = base.table.columns
-            return await remover.remove_matches(base, request.where)
+            return await remover.remove_matches(base, request.where, self._environment.get_time())
 
         async def edit(version: CatalogVersion, base: Snapshot) -> tuple[CatalogVersion, Snapshot]:
             remover.set_version(version)

@@ -29,6 +29,16 @@ from consentry.planner.constants import check_table_query
 from consentry.tables.parquet_tasks import write_part
 
 _CONDITION_MEMORY_LIMIT = "1GB"
+_CLOCK_FUNCTION_TYPES = {
+    "current_date": "DATE",
+    "current_localtime": "TIME",
+    "current_localtimestamp": "TIMESTAMP",
+    "get_current_time": "TIMETZ",
+    "get_current_timestamp": "TIMESTAMPTZ",
+    "now": "TIMESTAMPTZ",
+    "today": "DATE",
+    "transaction_timestamp": "TIMESTAMPTZ",
+}
 
 
 def resolve_type(type_name: str) -> str:
@@ -72,10 +82,11 @@ def check_condition(columns: tuple[Column, ...], condition: str) -> None:
 
 
 def count_matches(
-    parts: tuple[PartFile, ...], columns: tuple[Column, ...], condition: str
+    parts: tuple[PartFile, ...], columns: tuple[Column, ...], condition: str, member_time: float
 ) -> list[int]:
     """Return each part's number of matching rows."""
     with _report_row_errors(), mount_parts(parts), _connect_confined() as connection:
+        _override_clock_functions(connection, member_time)
         return [
             connection.execute(
                 f"SELECT count(*) FROM {format_relation([part], columns)} "
@@ -102,11 +113,13 @@ def remove_matches(
     part: PartFile,
     columns: tuple[Column, ...],
     condition: str,
+    member_time: float,
     segment_lengths: tuple[int, ...],
     output_path: str,
 ) -> tuple[str, list[int]]:
     """Write the other rows. Return their checksum, and the removed rows' count by segment."""
     with _report_row_errors(), mount_parts([part]), _connect_confined() as connection:
+        _override_clock_functions(connection, member_time)
         sql = (
             f"SELECT {format_expression(condition)} IS TRUE FROM {format_relation([part], columns)}"
         )
@@ -161,6 +174,21 @@ def _connect_confined() -> duckdb.DuckDBPyConnection:
         "SET enable_external_access = false; SET lock_configuration = true"
     )
     return connection
+
+
+def _override_clock_functions(connection: duckdb.DuckDBPyConnection, member_time: float) -> None:
+    """Make SQL use `member_time`, since this node's own clock may be wrong.
+
+    Keywords such as `localtimestamp`, and the macro `ago`, resolve to these functions.
+    """
+    timestamp = f"make_timestamp({round(member_time * 1e6)}::BIGINT)"  # The session is in UTC.
+    connection.execute(
+        "".join(
+            f'CREATE TEMP MACRO "{name}"() AS {timestamp}::{sql_type};'
+            for name, sql_type in _CLOCK_FUNCTION_TYPES.items()
+        )
+        + "CREATE TEMP MACRO age(x) AS system.main.age(today(), x), (x, y) AS system.main.age(x, y)"
+    )
 
 
 @contextlib.contextmanager

@@ -52,7 +52,7 @@ def test_owner_selects_and_deletes_the_matching_rows(tmp_path, column, condition
     scan = create_part_scan(plan.fragments[0].sql, path)
     for _ in range(3):  # The second scan decodes the part into a table
         assert read_scan(scan)[0].to_pylist() == expected_ids
-    assert count_matches(scan.parts, scan.table_columns, condition) == [len(expected_ids)]
+    assert count_matches(scan.parts, scan.table_columns, condition, 0.0) == [len(expected_ids)]
 
 
 @pytest.mark.parametrize("qualifier", ["", "main.", "system.", "system.main."])

@@ -40,7 +40,7 @@ def test_filter_selects_the_matching_rows(paths, condition, expected):
     scan = create_part_scan(f"SELECT n FROM source WHERE {condition}", *paths)
     table = read_scan(scan)
     assert (table["n"].to_pylist() if table else []) == expected
-    assert sum(count_matches(scan.parts, scan.table_columns, condition)) == len(expected)
+    assert sum(count_matches(scan.parts, scan.table_columns, condition, 0.0)) == len(expected)
 
 
 def test_virtual_columns_locate_the_matching_row(paths):

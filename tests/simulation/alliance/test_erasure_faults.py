@@ -6,6 +6,7 @@ from unittest import mock
 
 import pytest
 
+from consentry.consent.messages import ListHoldings
 from consentry.model.contract import ReuseDraft
 from tests.simulation.alliance.data import TABLES
 from tests.simulation.alliance.scenarios import SCOPE, start_workload
@@ -49,5 +50,25 @@ def test_failed_deletion_of_cells_is_repeated():
             assert store.objects
             await asyncio.sleep(90)
             assert not store.objects
+
+    run_simulation(run_scenario())
+
+
+TRUSTS_OWN_CLOCK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the listing omits what the own clock calls expired"
+)
+
+
+@pytest.mark.parametrize("offset_days", [0, pytest.param(5, marks=TRUSTS_OWN_CLOCK)])
+def test_escrow_whose_clock_is_ahead_lists_its_result(offset_days):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await workload.run_analysis(workload.create_draft(), fetch_count=0)
+            owner, escrow = (workload.world.list_machines(name)[0] for name in (OWNER, ESCROW))
+            escrow.clock_error = offset_days * 86400.0
+            node, request = escrow.environment.node, ListHoldings(None, 10)
+            holdings = await owner.process.run(owner.transport.call, node, request)
+            escrow.clock_error = 0.0
+            assert holdings
 
     run_simulation(run_scenario())

@@ -140,3 +140,58 @@ def test_purge_under_a_clock_that_is_ahead_covers_uploads_with_earlier_columns(s
         await machine.tables.load_table(ADMIN, "other", LoadRequest((unrelated_id,), "append"))
 
     simulate(run_scenario, node_count=1)
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "current_date",
+        "today()",
+        "now()",
+        "current_timestamp",
+        "localtimestamp",
+        "transaction_timestamp()",
+        "ago(INTERVAL 0 DAY)",
+        "DATE '1970-01-01' + age(TIMESTAMP '1970-01-01')",
+    ],
+)
+def test_deletion_uses_the_member_time_and_not_the_system_clock(simulate, expression):
+    async def run_scenario(machines):
+        (machine,) = machines
+        advance_clocks(machines, 50_000)
+        now = int(machine.tables.upkeep._environment.get_time())
+        times = [now - 2 * 86400, now + 2 * 86400]
+        await machine.load({"id": times})
+        request = DeletionRequest(f"id < epoch({expression})")
+        await machine.tables.upkeep.delete_rows(ADMIN, NAME, request)
+        assert await machine.read_values() == times[1:]
+
+    simulate(run_scenario, node_count=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a change has only the member's time")
+def test_replacement_under_a_clock_that_is_behind_keeps_the_replaced_parts(simulate):
+    async def run_scenario(machines):
+        (machine,) = machines
+        await machine.load({"id": [1]})
+        replaced_files = set(machine.list_files())
+        advance_clocks(machines, 10)  # 50 days have passed.
+        await machine.load({"id": [2]}, "replace")
+        advance_clocks(machines, 40)
+        await machine.tables.apply_retention()
+        await asyncio.sleep(30)
+        assert replaced_files <= set(machine.list_files())
+
+    simulate(run_scenario, node_count=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be another table's upload")
+def test_purge_covers_an_unused_upload_with_a_further_column(simulate):
+    async def run_scenario(machines):
+        (machine,) = machines
+        await machine.load({"id": [1]})
+        await machine.upload({"id": [1], "further": [2]})
+        await purge_table(machine, NAME)
+        assert not await machine.tables._parts.list_uploads()
+
+    simulate(run_scenario, node_count=1)

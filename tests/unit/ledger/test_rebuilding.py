@@ -195,7 +195,9 @@ def test_start_fails_if_one_index_lists_a_row_that_the_table_lacks(path, version
         downgrade_schema(path, version)
     complete_data = path.read_bytes()
     with closing(sqlite3.connect(path)) as connection, connection:
-        connection.execute("DELETE FROM records WHERE key = 'policy/4'")
+        (sequence,) = connection.execute("SELECT max(sequence) FROM records").fetchone()
+        for name in ("records", "open_records"):
+            connection.execute(f"DELETE FROM {name} WHERE sequence = ?", (sequence,))
     data = path.read_bytes()
     for page in list_index_pages(path) + list_index_pages(path, "open_records"):
         path.write_bytes(data[: page.start] + complete_data[page] + data[page.stop :])
