@@ -83,6 +83,8 @@ Estimates still took 29 of the 302 CPU-seconds of one host's scanners, so a stri
 
 ## Niceness is not a priority
 
+Release 0.5.0 dropped `SCHED_IDLE`, because it [starved large runs](bugs/idle_priority_starves_large_runs.md).
+
 All figures from here on are single waves on the testbed, without faults. Equal runs differ by about 15%, and hosts of one cluster by a factor of 1.8 in
 a CPU loop. Other changes landed between the rows, so a row shows what the profile explains, not an isolated gain.
 

@@ -5,8 +5,9 @@
 - **Cause:** Reading the history took about 0.15 s, so an append won each catalog version. Other nodes paused their appends only for
   a stale change, and appends without matching rows do not make a purge stale.
 - **Fix:** A change with `expected_snapshot_id` also pauses them after three lost attempts. Six such purges then took 2.7 to 7.0 s.
-  Still open: the pause lasts 2 s, so a purge whose attempt takes longer can still starve.
-- **Cost:** Appends wait for that change, up to 2 s for each attempt.
+  That pause lasted 2 s, so a slower attempt still lost. The change now renews it every second, and starts it as soon as its lost
+  attempts have taken 2 s. Still open: the pause ends after 20 s, since a client times out after 30 s.
+- **Cost:** Appends wait for that change, up to 20 s for each attempt, and each second adds an empty ledger record.
 - **Test:** `tests/simulation/tables/test_late_changes.py::test_appends_at_another_node_do_not_starve_a_slow_purge`
-  (expected failure for 3 s)
+  (expected failure for 25 s)
 - **Failed attempts:** Removing a wait for another member's time changed nothing.

@@ -72,3 +72,21 @@ def test_escrow_whose_clock_is_ahead_lists_its_result(offset_days):
             assert holdings
 
     run_simulation(run_scenario())
+
+
+AWAITS_HOURLY_SWEEP = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the hourly sweep deletes an expired result"
+)
+
+
+@pytest.mark.parametrize("valid_for", ["1h", pytest.param("2m", marks=AWAITS_HOURLY_SWEEP)])
+def test_revocation_deletes_the_file_of_a_result_that_may_have_expired(valid_for):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await workload.run_analysis(workload.create_draft(valid_for=valid_for), fetch_count=0)
+            await asyncio.sleep(200)
+            await workload.officers[OWNER].revoke(SCOPE)
+            await asyncio.sleep(360)
+            assert workload.world.storages[ESCROW].deleted_blob_ids
+
+    run_simulation(run_scenario())

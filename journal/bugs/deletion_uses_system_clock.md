@@ -1,0 +1,10 @@
+# One node's wrong clock made `delete-rows` delete rows that were not due
+
+- **Found by:** a model-run test of the operator's tools.
+- **Symptom:** At a node that was 60 days ahead, `booked_at < current_date - INTERVAL 90 DAY` left 31 of 120 rows instead of 91.
+- **Cause:** DuckDB read the worker's system clock.
+- **Fix:** Temporary macros with the member's time shadow DuckDB's clock functions. An explicit `system.now()` still names the
+  original.
+- **Cost:** 5 ms per task, measured once.
+- **Test:** `tests/simulation/tables/test_wrong_clocks.py::test_deletion_uses_the_member_time_and_not_the_system_clock`
+- **Failed attempts:** None.
