@@ -160,7 +160,8 @@ class Holdings:
         environment = self._resources.environment
         delay_seconds = (1 + environment.node.index) * _SWEEP_INTERVAL_SECONDS
         for record in self._resources.ledger.list_open_local(_DELETION_GROUP):
-            is_due = environment.get_time() - record.time > delay_seconds
+            # A record from the future was written under a clock that was ahead.
+            is_due = abs(environment.get_time() - record.time) > delay_seconds
             if is_due and record.key not in self._repeated_keys:
                 self._repeated_keys.add(record.key)
                 self._resources.tasks.start(self._repeat_deletions(record))

@@ -104,3 +104,19 @@ def test_preview_and_status_show_a_dropped_escrow(holds_result):
             assert await get_refusal_reason(workload, analyst) is expected
 
     run_simulation(run_scenario())
+
+
+def test_escrow_lists_no_result_that_was_revoked_under_a_clock_that_was_ahead():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await workload.run_analysis(workload.create_draft(valid_for="1d"), 0)
+            owner = get_machine(workload, OWNER)
+            owner.jump_clock(5 * 86400)
+            await revoke_scope(owner, SCOPE)
+            await asyncio.sleep(1)
+            owner.jump_clock(-5 * 86400)
+            await asyncio.sleep(350)
+            call = owner.services.holdings.list_holdings(OFFICER)
+            assert await owner.process.create_task(call) == ([], [])
+
+    run_simulation(run_scenario())
