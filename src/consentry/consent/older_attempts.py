@@ -15,7 +15,7 @@ from consentry.consent.resources import Resources
 from consentry.consent.witnesses import Witnesses
 from consentry.ledger.holds import HOLD_PREFIX
 from consentry.ledger.interface import Record
-from consentry.model.encoding import compute_digest, decode
+from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.errors import ConflictError, ConsentryError
 from consentry.model.holds import HoldId, HoldRecord
 from consentry.model.identity import NodeId
@@ -101,7 +101,7 @@ class OlderAttempts:
         epoch = self._resources.hold.epoch
         if not epoch or not (members := self._list_unconfirmed_members(epoch)):
             return ()
-        keys = {_get_confirmation_key(epoch, member): member for member in members}
+        keys = {self._get_confirmation_key(epoch, member): member for member in members}
         marker_key = _get_marker_key(epoch, revocation_key)
         stored = await self._resources.ledger.read([marker_key, *keys])
         members = [member for key, member in keys.items() if key not in stored]
@@ -117,12 +117,22 @@ class OlderAttempts:
     def _list_unconfirmed_members(self, epoch: int) -> list[str]:
         resources, ledger = self._resources, self._resources.ledger
         names = [member.name for member in resources.environment.roster]
-        keys = {_get_confirmation_key(epoch, name): name for name in names}
+        keys = {self._get_confirmation_key(epoch, name): name for name in names}
         return [
             name
             for key, name in keys.items()
             if key not in self._confirmation_keys and not ledger.get_local(key)
         ]
+
+    def _get_confirmation_key(self, epoch: int, member: str) -> str:
+        """The key differs if an earlier member of that name has confirmed the hold."""
+        key = f"older_attempts_closed/{epoch}/{member}"
+        verify_key = self._resources.environment.roster.get_member(member).verify_key
+        record = self._resources.ledger.get_local(key)
+        # Releases up to 0.4.0 stored None.
+        if record is None or record.value in (encode(None), encode(verify_key)):
+            return key
+        return f"{key}/{compute_digest(verify_key)[:16]}"
 
     def _schedule_closing(self) -> None:
         async def close_in_turn() -> None:
@@ -143,7 +153,8 @@ class OlderAttempts:
 
     async def _close_at_member(self, hold: HoldRecord, member: str) -> None:
         resources, random = self._resources, self._resources.environment.random
-        record = resources.create_record(_get_confirmation_key(hold.epoch, member), None)
+        verify_key = resources.environment.roster.get_member(member).verify_key
+        record = resources.create_record(self._get_confirmation_key(hold.epoch, member), verify_key)
         confirmed_nodes = set(hold.missing_nodes)
 
         async def stop_at_node(node: NodeId) -> None:
@@ -230,7 +241,3 @@ class OlderAttempts:
 
 def _get_marker_key(epoch: int, revocation_key: str) -> str:
     return f"acknowledged_after_hold/{epoch}/{revocation_key}"
-
-
-def _get_confirmation_key(epoch: int, member: str) -> str:
-    return f"older_attempts_closed/{epoch}/{member}"

@@ -45,7 +45,7 @@ id, if any, as their subject.
 | `recipient_index_complete`               | Empty: older runs have those entries too     |
 | `void/<n>`                               | Voids each earlier approval                  |
 | `hold/<epoch>/<nonce>`                   | `HoldRecord`; `event/hold_ended.<epoch>`     |
-| `older_attempts_closed/<epoch>/<member>` | Empty: all nodes of that member confirmed    |
+| `older_attempts_closed/<epoch>/<member>` | Its verify key: all its nodes confirmed      |
 | `hold_end/<epoch>/<policy version>`      | The end of the hold; empty if it came late   |
 | `peer_hold/<member>/<digest>`            | That member's verify key and `HoldId`        |
 | `witness/<time>/<nonce>`                 | Empty: what a `Witness` names                |

@@ -5,6 +5,7 @@ from dataclasses import replace
 from unittest import mock
 
 import pytest
+from msgspec import structs
 
 from consentry.consent.messages import RequestApproval
 from consentry.consent.older_attempts import OlderAttempts
@@ -321,3 +322,31 @@ def test_adding_a_member_that_a_restore_lost_reopens_an_earlier_revocation():
             assert (status.state, fetch.is_closed) == ("acknowledged", True)
 
     run_simulation(run_scenario())
+
+
+async def replace_member_after_hold(has_new_key):
+    """Return whether the member that is added again is told of the hold."""
+    async with start_workload(0, [OWNER]) as workload:
+        world, machine = workload.world, workload.world.list_machines(OWNER)[1]
+        await force_recovery(take_snapshot(world, OWNER))
+        await asyncio.sleep(60)
+        await end_hold(world, OWNER)
+        await remove_members(machine, REQUESTER)
+        hold = get_machine(workload, REQUESTER).services.reviews._resources.hold
+        hold.peer_holds.clear()
+        [member] = (item for item in world.members if item.name == REQUESTER)
+        if has_new_key:
+            member = structs.replace(member, verify_key=bytes(32))
+        with mock.patch.object(world, "members", [member]):
+            await add_member(machine, REQUESTER)
+        await asyncio.sleep(15)
+        await workload.officers[OWNER].revoke(SCOPE)
+        return bool(hold.get_hold_id(OWNER).epoch)
+
+
+def test_member_with_a_new_key_confirms_the_hold_again():
+    assert run_simulation(replace_member_after_hold(has_new_key=True))
+    assert not run_simulation(replace_member_after_hold(has_new_key=False))
+    function_name = "consent.older_attempts:OlderAttempts._get_confirmation_key"
+    with apply_mutation([Edit(function_name, "record is None", "True")]):
+        assert not run_simulation(replace_member_after_hold(has_new_key=True))
