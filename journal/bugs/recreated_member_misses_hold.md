@@ -1,4 +1,4 @@
-# A member that was created anew under its old name was not told of an earlier hold
+# A member that was created anew under its old name was not told of an earlier hold (open for holds of 0.4.0)
 
 - **Found by:** a model-run test of the operator's tools.
 - **Symptom:** A contract that it submitted while the restored owner was down was refused as `revoked`.
