@@ -10,6 +10,7 @@ from tests.integration.consent.helpers import (
     create_contract,
     create_policy,
     list_releases,
+    suppress_false_suspicions,
     wait_until,
 )
 
@@ -26,7 +27,8 @@ WATCHLIST_SQL = """
 @pytest.fixture(scope="module")
 def alliance(create_module_alliance):
     policy = create_policy(rules=[RULE])
-    return create_module_alliance(bank_count=4, policy=policy, synthetic_row_count=20_000)
+    with suppress_false_suspicions():
+        return create_module_alliance(bank_count=4, policy=policy, synthetic_row_count=20_000)
 
 
 def create_key_contract(predicate="", **fields):

@@ -17,6 +17,7 @@ from tests.integration.consent.helpers import (
     create_contract,
     create_policy,
     list_releases,
+    suppress_false_suspicions,
     wait_until,
 )
 
@@ -37,13 +38,14 @@ FROM payments a JOIN payments b ON b.id = a.payee WHERE a.id >= 0 {} GROUP BY 1 
 
 @pytest.fixture(scope="module")
 def alliance(create_module_alliance):
-    alliance = create_module_alliance(
-        bank_count=3,
-        nodes_per_bank=3,
-        policy=create_policy(),
-        synthetic_row_count=0,
-        node_partition_bytes=8 << 20,
-    )
+    with suppress_false_suspicions():
+        alliance = create_module_alliance(
+            bank_count=3,
+            nodes_per_bank=3,
+            policy=create_policy(),
+            synthetic_row_count=0,
+            node_partition_bytes=8 << 20,
+        )
     for owner in OWNERS:
         apply_as_both_officers(alliance, owner, create_policy(retained_inputs=[RETENTION]))
     return alliance
@@ -120,7 +122,9 @@ def table(alliance):
         earlier_ids = list_part_ids(alliance)
         table = SharedTable(alliance)
         part_ids = tuple(list_part_ids(alliance) - earlier_ids)
-        if len(list_shares(InputEstimate(0, (), part_ids), 3)) == 3:
+        # A repeated upload leaves a further file, which is no part of the table.
+        has_only_parts = len(part_ids) == len(OWNERS) * len(PART_ROW_COUNTS)
+        if has_only_parts and len(list_shares(InputEstimate(0, (), part_ids), 3)) == 3:
             return table
     pytest.fail("no table had a part for each node")
 
