@@ -45,7 +45,7 @@ def list_workers(node):
     """Return the live processes in the process group of `node`, except the node itself."""
     workers = []
     for process in psutil.process_iter():
-        with suppress(psutil.NoSuchProcess, ProcessLookupError):
+        with suppress(psutil.NoSuchProcess, FileNotFoundError, ProcessLookupError):
             is_in_group = process.pid != node.pid and os.getpgid(process.pid) == node.pid
             if is_in_group and process.status() != psutil.STATUS_ZOMBIE:
                 workers.append(process)

@@ -17,6 +17,8 @@ LOG_FILE_NAME = "node.log"
 _GRACE_PERIOD_SECONDS = 5.0
 _KILL_TIMEOUT_SECONDS = 30.0
 _POLL_INTERVAL_SECONDS = 0.02
+# psutil passes on ENOENT if `/proc/<pid>/stat` exists when it checks again.
+_EXIT_ERRORS = (psutil.NoSuchProcess, FileNotFoundError)
 
 
 def get_start_ticks(pid: int) -> int | None:
@@ -39,7 +41,7 @@ def find_processes(directory: Path) -> list[psutil.Process]:
     processes = []
     unmarked_children = defaultdict(list)
     for pid in psutil.pids():
-        with suppress(psutil.NoSuchProcess):
+        with suppress(*_EXIT_ERRORS):
             process = psutil.Process(pid)
             if _get_marker(process) == str(directory):
                 processes.append(process)
@@ -65,7 +67,7 @@ def stop_processes(directory: Path) -> None:
 
 def send_signal(processes: Iterable[psutil.Process], signal_number: int) -> None:
     for process in processes:
-        with suppress(psutil.NoSuchProcess):
+        with suppress(*_EXIT_ERRORS):
             process.send_signal(signal_number)  # psutil refuses a reused pid
 
 
@@ -93,14 +95,16 @@ def get_cpu_seconds(directory: Path) -> float:
     """Return the CPU time of the alliance's processes, including those that have been reaped."""
     cpu_seconds = 0.0
     for process in find_processes(directory):
-        with suppress(psutil.NoSuchProcess):
+        with suppress(*_EXIT_ERRORS):
             times = process.cpu_times()
             cpu_seconds += times.user + times.system + times.children_user + times.children_system
     return cpu_seconds
 
 
 def _is_running(process: psutil.Process) -> bool:
-    return bool(process.is_running()) and get_start_ticks(process.pid) is not None
+    with suppress(*_EXIT_ERRORS):
+        return bool(process.is_running()) and get_start_ticks(process.pid) is not None
+    return False
 
 
 def _get_marker(process: psutil.Process) -> str | None:

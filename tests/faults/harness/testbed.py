@@ -377,7 +377,7 @@ class Testbed:
         node_ids = {self.alliance.get_node(*split_node(node)).pid for node in nodes}
         workers = []
         for process_id in set(psutil.pids()) - node_ids:
-            with suppress(psutil.NoSuchProcess, ProcessLookupError):
+            with suppress(psutil.NoSuchProcess, FileNotFoundError, ProcessLookupError):
                 if os.getpgid(process_id) in node_ids:
                     workers.append(psutil.Process(process_id))
         return workers

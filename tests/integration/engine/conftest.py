@@ -24,7 +24,7 @@ def list_workers(template):
     def list_workers(role=None):
         workers = []
         for child in psutil.Process(template.process.pid).children():
-            with contextlib.suppress(psutil.NoSuchProcess):
+            with contextlib.suppress(psutil.NoSuchProcess, FileNotFoundError):
                 if child.status() != psutil.STATUS_ZOMBIE and role in (None, child.name()):
                     workers.append(child)
         return workers

@@ -25,7 +25,7 @@ REQUEST = encode(create_scan("SELECT 1::BIGINT AS n"))
 def has_exited(process):
     try:
         return process.status() == psutil.STATUS_ZOMBIE
-    except psutil.NoSuchProcess:
+    except (psutil.NoSuchProcess, FileNotFoundError):
         return True
 
 

@@ -57,7 +57,7 @@ def test_node_imports_no_engine_library_and_its_paused_worker_dies_with_it(tmp_p
     def has_exited(process):
         try:
             return process.status() == psutil.STATUS_ZOMBIE
-        except psutil.NoSuchProcess:
+        except (psutil.NoSuchProcess, FileNotFoundError):
             return True
 
     uvloop.run(wait_until(lambda: has_exited(worker) and has_exited(template)))
