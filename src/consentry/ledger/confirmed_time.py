@@ -8,7 +8,7 @@ import math
 from contextlib import suppress
 
 from consentry.model.environment import Environment
-from consentry.model.errors import ConsentryError
+from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.transport.hedging import call_member
 from consentry.transport.interface import Request, Transport
 
@@ -40,15 +40,32 @@ class ConfirmedTime:
         environment, get_loop_time = self._environment, asyncio.get_running_loop().time
         if environment.get_time() < time:
             return False
-        peers = [item.name for item in environment.roster if item.name != environment.member]
-        if not peers:
+        if not (peers := self._list_peers()):
             return True
         async with self._lock:
             if get_loop_time() - self._sampled_at > _SAMPLE_INTERVAL_SECONDS:
-                sample = environment.random.sample(peers, min(len(peers), _SAMPLE_SIZE))
-                self._offset_seconds = max(await asyncio.gather(*map(self._read_offset, sample)))
+                self._offset_seconds = max(await self._sample_offsets(peers))
                 self._sampled_at = get_loop_time()
         return get_loop_time() + self._offset_seconds >= time
+
+    async def read_peer_time(self, loop_time: float) -> float | None:
+        """Return the earliest time that a sampled member had at `loop_time`.
+
+        Return None if the roster has no other member. Raise `UnavailableError` if none answers.
+        """
+        if not (peers := self._list_peers()):
+            return None
+        if not (offsets := list(filter(math.isfinite, await self._sample_offsets(peers)))):
+            raise UnavailableError("no other member has reported its time")
+        return loop_time + min(offsets)
+
+    def _list_peers(self) -> list[str]:
+        environment = self._environment
+        return [item.name for item in environment.roster if item.name != environment.member]
+
+    async def _sample_offsets(self, peers: list[str]) -> list[float]:
+        sample = self._environment.random.sample(peers, min(len(peers), _SAMPLE_SIZE))
+        return await asyncio.gather(*map(self._read_offset, sample))
 
     async def _read_offset(self, member: str) -> float:
         with suppress(ConsentryError, TimeoutError):

@@ -7,6 +7,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from consentry.ledger.confirmed_time import CLOCK_SKEW_SECONDS_MAX
 from consentry.ledger.interface import Ledger, Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome, add_audit_listener
 from consentry.model.encoding import decode, encode
@@ -38,6 +39,7 @@ from consentry.tables.records import (
     SNAPSHOT_PREFIX,
     CatalogVersion,
     Snapshot,
+    TimeCorrection,
     decode_value,
 )
 
@@ -99,12 +101,31 @@ class VersionedCatalog:
         """
         current = await self.read_current()
         versions = {version.number: version async for version in self.iter_versions(time)}
+        for correction in self.list_corrections(current, time):
+            _, version = await self.read_transition(correction.catalog_version)
+            versions[version.number] = version
         ranges = []
         for number in sorted(versions):
             if number - 1 not in versions:
                 ranges.append([await self._read_predecessor(number)])
             ranges[-1].append(versions[number])
         return ranges if current.number in versions else [*ranges, [current]]
+
+    def list_corrections(self, version: CatalogVersion, time: float) -> tuple[TimeCorrection, ...]:
+        """Return those of the replacements since `time`.
+
+        A corrected time in the future does not count: the other members' clocks may be ahead.
+        """
+        end_time = self._environment.get_time() + CLOCK_SKEW_SECONDS_MAX
+        return tuple(
+            item
+            for item in version.time_corrections
+            if time <= item.recorded_time or time <= item.corrected_time <= end_time
+        )
+
+    async def read_transition(self, number: int) -> tuple[CatalogVersion, CatalogVersion]:
+        """Return the last surviving version before `number`, and the last one up to `number`."""
+        return await self._read_predecessor(number), await self._read_predecessor(number + 1)
 
     async def _read_predecessor(self, number: int) -> CatalogVersion:
         """Return the last version before `number` that was not lost with most disks."""

@@ -84,6 +84,14 @@ class PurgeReference(Struct, frozen=True, array_like=True):
     time: float
 
 
+class TimeCorrection(Struct, frozen=True, array_like=True):
+    """The time of a replacement, by this member's clock and by other members' later clocks."""
+
+    catalog_version: int
+    recorded_time: float
+    corrected_time: float
+
+
 class Snapshot(StoredValue, frozen=True):
     table: TableInfo
     parts: tuple[Part, ...]
@@ -111,8 +119,9 @@ class CatalogVersion(StoredValue, frozen=True):
     # By table name: the last version that dropped it or acknowledged a repeated load. Neither
     # leaves a new snapshot id, but both make earlier requests stale.
     barrier_versions: dict[str, int] = {}
+    time_corrections: tuple[TimeCorrection, ...] = ()  # Retention keeps their replaced parts
     change_id: str = ""
-    event: EventRecord | None = None  # None for a version of retention, or of a repeated load
+    event: EventRecord | None = None  # None for retention, a time correction or a repeated load
 
 
 def decode_value(record: Record, value_type: type[ValueT]) -> ValueT:

@@ -85,18 +85,25 @@ async def delete_expired_parts(
             versions = await catalog.list_versions_since(period_start)
             await exclude_snapshots(key for item in versions for key in item.snapshot_ids.values())
 
-    async def create_successor(current: CatalogVersion) -> CatalogVersion:
+    async def exclude_current(current: CatalogVersion) -> None:
         await exclude_referenced(current)
+        for correction in catalog.list_corrections(current, period_start):
+            for version in await catalog.read_transition(correction.catalog_version):
+                await exclude_referenced(version)
+
+    async def create_successor(current: CatalogVersion) -> CatalogVersion:
+        await exclude_current(current)
         times = [current.collected_until, *(upload.uploaded_at for upload in uploads)]
         return replace(
             current,
             collected_until=max(times),
             retained_since=max(current.retained_since, period_start),
             restored_snapshot_ids=await list_restored(current),
+            time_corrections=catalog.list_corrections(current, period_start),
             event=None,
         )
 
-    await exclude_referenced(await catalog.publish_current())
+    await exclude_current(await catalog.publish_current())
     if uploads:
         for versions in await catalog.list_version_ranges(period_start):
             for version in versions[:2]:  # The second has the parts of lost versions between them.

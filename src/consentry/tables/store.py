@@ -7,6 +7,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from consentry.engine.interface import Engine
+from consentry.ledger.confirmed_time import CLOCK_SKEW_SECONDS_MAX
 from consentry.ledger.interface import Ledger
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.encoding import compute_digest
@@ -40,6 +41,7 @@ from consentry.tables.repeated_loads import RepeatedLoads
 from consentry.tables.replica import LostBlobError
 from consentry.tables.retention import check_uploads, delete_expired_parts
 from consentry.tables.staleness import check_expected_snapshot, get_snapshot_id
+from consentry.tables.time_corrections import correct_replacement_time
 from consentry.tables.upkeep import TableUpkeep
 
 RETENTION_INTERVAL_SECONDS = 6 * 3600.0
@@ -142,6 +144,7 @@ class TableStore:
 
         change_id, *other_ids = await self._repeated_loads.list_change_ids(name, request)
         check_repetition = partial(self._repeated_loads.check_repetition, details, uploads)
+        start_time = self._environment.get_time()
         recorded = await self._catalog.commit_change(
             change_id,
             create_successor,
@@ -150,7 +153,16 @@ class TableStore:
             other_ids,
             request.expected_snapshot_id,
         )
-        return (await self._catalog.read_snapshot(recorded["snapshot_id"])).table
+        snapshot = await self._catalog.read_snapshot(recorded["snapshot_id"])
+        # A repeated load returns the snapshot of the first.
+        is_new = abs(snapshot.table.loaded_at - start_time) < CLOCK_SKEW_SECONDS_MAX / 2
+        if is_new and snapshot.replaced_snapshot_id is not None:
+            self._tasks.start(
+                correct_replacement_time(
+                    self._environment, self._catalog, self._parts.confirmed_time, snapshot
+                )
+            )
+        return snapshot.table
 
     async def drop_table(
         self,

@@ -117,7 +117,7 @@ class TableUpkeep:
             is_deleted = set(await self._parts.select_undeleted(replaced.parts)) < set(
                 replaced.parts
             )
-            _check_restorable(version, base, original.table, is_deleted)
+            _check_restorable(version, base, original, is_deleted)
             restored = self._derive_snapshot(user, replaced, removal_version=version.number + 1)
             restored_ids = (*version.restored_snapshot_ids, restored.table.snapshot_id)
             return replace(version, restored_snapshot_ids=restored_ids), restored
@@ -351,12 +351,13 @@ class TableUpkeep:
 
 
 def _check_restorable(
-    version: CatalogVersion, current: Snapshot, replacement: TableInfo, is_deleted: bool
+    version: CatalogVersion, current: Snapshot, original: Snapshot, is_deleted: bool
 ) -> None:
-    problem = None
+    problem, replacement = None, original.table
+    times = {item.catalog_version: item.corrected_time for item in version.time_corrections}
     if current.is_edited:
         problem = "rows have been deleted or a column has been added since, which that would revert"
-    elif replacement.loaded_at <= version.retained_since:
+    elif times.get(original.removal_version, replacement.loaded_at) <= version.retained_since:
         problem = "the replaced data is older than the retention period"
     elif is_deleted:
         problem = "the replaced data has been deleted"

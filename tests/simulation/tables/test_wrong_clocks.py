@@ -169,7 +169,7 @@ def test_deletion_uses_the_member_time_and_not_the_system_clock(simulate, expres
     simulate(run_scenario, node_count=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a change has only the member's time")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other member reports its time")
 def test_replacement_under_a_clock_that_is_behind_keeps_the_replaced_parts(simulate):
     async def run_scenario(machines):
         (machine,) = machines
