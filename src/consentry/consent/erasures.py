@@ -75,9 +75,9 @@ class Erasures:
         results: list[Holding] = []
         with contextlib.suppress(ConsentryError):
             step_count = await self._delete_copies(escrow, request)
-            cursor = None
+            cursor, now = None, self._resources.environment.get_time()
             for _ in range(_PAGE_COUNT_MAX):
-                listing = ListHoldings(cursor, PAGE_SIZE_MAX, request.snapshot_ids)
+                listing = ListHoldings(cursor, PAGE_SIZE_MAX, request.snapshot_ids, now)
                 page = await call_member(transport, escrow, listing)
                 results += (holding for holding in page if holding.kind == "result")
                 if len(page) < PAGE_SIZE_MAX:

@@ -115,7 +115,8 @@ class Holdings:
         """
         user.require_role("officer", "auditor")
         resources = self._resources
-        requests = dict.fromkeys(await list_escrows(resources), ListHoldings(cursor, limit))
+        request = ListHoldings(cursor, limit, owner_time=resources.environment.get_time())
+        requests = dict.fromkeys(await list_escrows(resources), request)
         replies = await resources.poll_members(requests, _LISTING_TIMEOUT_SECONDS)
         holdings = [holding for reply in replies.values() for holding in reply]
         holdings.sort(key=lambda holding: holding.position, reverse=True)

@@ -39,6 +39,7 @@ from consentry.model.views import Holding
 from consentry.transport.interface import Peer
 
 _SWEEP_INTERVAL_SECONDS = 60.0
+_DELETION_BATCH_SIZE = 500
 _RECEIPT_TOPIC = "issued_receipt"
 _LATE_DELETION_SECONDS = 5.0  # Lets a running request find the object, and return its receipt
 _HOLDING_KINDS: dict[str, Literal["result", "intermediate", "retained_input"]] = {
@@ -125,13 +126,17 @@ class Retention:
         await self._delete_void_results()
         outputs = self._resources.ledger.list_open_local(PARTIAL_OUTPUT_GROUP)
         await self._delete_objects([decode(record.value, PartialOutput) for record in outputs])
-        # A result record's time is its expiry, and its blob expires by itself.
-        closures = [
-            self._resources.create_closure(record.key)
+        # A result record's time is its expiry.
+        results = [
+            decode(record.value, StoredResult)
             for record in self._resources.ledger.list_open_local(RESULT_GROUP)
             if await self._resources.confirmed_time.has_passed(record.time)
         ]
-        if closures:
+        for offset in range(0, len(results), _DELETION_BATCH_SIZE):
+            batch = results[offset : offset + _DELETION_BATCH_SIZE]
+            # The files come first, because a revocation skips a result whose record is closed.
+            await gather_or_cancel(self._resources.blobs.delete(item.blob) for item in batch)
+            closures = [self._resources.create_closure(item.key) for item in batch]
             await self._resources.ledger.append(closures, is_urgent=False)
 
     async def _list_open_objects(self) -> list[StoredObject]:
@@ -178,6 +183,8 @@ class Retention:
     async def _handle_listing(self, peer: Peer, request: ListHoldings) -> tuple[Holding, ...]:
         resources, cursor = self._resources, request.cursor
         now = resources.environment.get_time()
+        if request.owner_time is not None:
+            now = min(now, request.owner_time)
         selected_ids = None if request.snapshot_ids is None else set(request.snapshot_ids)
 
         def is_listed(item: StoredObject) -> bool:

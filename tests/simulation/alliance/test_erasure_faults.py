@@ -6,11 +6,11 @@ from unittest import mock
 
 import pytest
 
-from consentry.consent.messages import ListHoldings
 from consentry.model.contract import ReuseDraft
 from tests.simulation.alliance.data import TABLES
 from tests.simulation.alliance.scenarios import SCOPE, start_workload
 from tests.simulation.alliance.test_escrow_limits import list_step_ids
+from tests.simulation.alliance.users import OFFICER
 from tests.simulation.alliance.workload import ESCROW, OWNERS, RETAINING_POLICY
 from tests.simulation.runner import run_simulation
 
@@ -54,32 +54,22 @@ def test_failed_deletion_of_cells_is_repeated():
     run_simulation(run_scenario())
 
 
-TRUSTS_OWN_CLOCK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the listing omits what the own clock calls expired"
-)
-
-
-@pytest.mark.parametrize("offset_days", [0, pytest.param(5, marks=TRUSTS_OWN_CLOCK)])
+@pytest.mark.parametrize("offset_days", [0, 5])
 def test_escrow_whose_clock_is_ahead_lists_its_result(offset_days):
     async def run_scenario():
         async with start_workload(0) as workload:
             await workload.run_analysis(workload.create_draft(), fetch_count=0)
             owner, escrow = (workload.world.list_machines(name)[0] for name in (OWNER, ESCROW))
             escrow.clock_error = offset_days * 86400.0
-            node, request = escrow.environment.node, ListHoldings(None, 10)
-            holdings = await owner.process.run(owner.transport.call, node, request)
+            listing = owner.services.holdings.list_holdings(OFFICER, cursor=None, limit=10)
+            holdings, _ = await owner.process.create_task(listing)
             escrow.clock_error = 0.0
             assert holdings
 
     run_simulation(run_scenario())
 
 
-AWAITS_HOURLY_SWEEP = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the hourly sweep deletes an expired result"
-)
-
-
-@pytest.mark.parametrize("valid_for", ["1h", pytest.param("2m", marks=AWAITS_HOURLY_SWEEP)])
+@pytest.mark.parametrize("valid_for", ["1h", "2m"])
 def test_revocation_deletes_the_file_of_a_result_that_may_have_expired(valid_for):
     async def run_scenario():
         async with start_workload(0) as workload:
