@@ -29,7 +29,7 @@ from consentry.model.identity import NodeId, User
 from consentry.model.runs import ResultReference, get_requester
 from consentry.model.tasks import Backoff, gather_or_cancel, wait_for_first
 from consentry.model.views import RunStatus
-from consentry.runs.coordination import Coordinator, create_not_recipient_error
+from consentry.runs.coordination import Coordinator, RunReport, create_not_recipient_error
 from consentry.runs.refusals import check_contract_end, record_refusal
 from consentry.transport.hedging import call_from_node, hedge, rank_from_node
 from consentry.transport.interface import Peer, Request
@@ -191,10 +191,20 @@ class Fetch:
         request = ReadDelivery(delivery.stream_key, self._chunk_index)
         return await self._request_chunk(delivery, delivery.sender, request)
 
-    async def _start_delivery(self) -> ResultChunk:
-        result, transport = self._result, self._resources.transport
-        escrow_node = await self._check_members()
-        self._check_open()
+    async def confirm_refusal(self, approver: str) -> None:
+        """Raise `RefusedError` if `approver` refuses a permit. A granted permit stays unused."""
+        if all(item.name != self._result.escrow for item in self._resources.environment.roster):
+            return  # A granted permit could not be returned.
+        delivery = self._register_delivery()
+        try:
+            with suppress(UnavailableError):
+                await self._wait_for_commit()
+                await self._attempts.acquire_permits(delivery.held, [approver])
+        finally:
+            self._end_delivery(delivery)
+
+    def _register_delivery(self) -> _Delivery:
+        result = self._result
 
         async def stop_attempt() -> None:
             self.abort()
@@ -212,7 +222,13 @@ class Fetch:
             fetch_id=self._fetch_id,
             recipient=self._recipient,
         )
-        delivery = _Delivery(held)
+        return _Delivery(held)
+
+    async def _start_delivery(self) -> ResultChunk:
+        escrow_node = await self._check_members()
+        self._check_open()
+        delivery = self._register_delivery()
+        held, transport = delivery.held, self._resources.transport
         self._deliveries.append(delivery)
         try:
             await self._acquire_permits(held)
@@ -367,15 +383,24 @@ class Deliveries:
             self._reset_counts,
         )
         try:
-            await fetch.prefetch_chunk()
+            await self._prefetch_first_chunk(fetch, report)
         except BaseException as error:
             fetch.close()
             if isinstance(error, RefusedError) and error.reason is RefusalReason.POLICY_VIOLATION:
                 record_refusal(resources, status, error.to_info())
-            if isinstance(error, UnavailableError) and get_wait_reason(error) == "roster":
-                await check_contract_end(resources, report)  # A removed member may never return.
             raise
         return fetch
+
+    async def _prefetch_first_chunk(self, fetch: Fetch, report: RunReport) -> None:
+        """Prefer a refusal to a roster wait, because a removed member may never return."""
+        try:
+            await fetch.prefetch_chunk()
+        except UnavailableError as error:
+            if get_wait_reason(error) == "roster" and (
+                approver := await check_contract_end(self._resources, report)
+            ):
+                await fetch.confirm_refusal(approver)
+            raise
 
     async def wait_for_result(self, user: User, run_id: str, wait_seconds: float) -> None:
         """Return once `open_fetch` can start, which may be just before the run's commit.

@@ -51,13 +51,24 @@ async def add_later_refusals(resources: Resources, reports: Sequence[RunReport])
     ]
 
 
-async def check_contract_end(resources: Resources, report: RunReport) -> None:
-    """Raise `RefusedError` if a result has a recorded refusal, or an approver reports expiry."""
+async def check_contract_end(resources: Resources, report: RunReport) -> str | None:
+    """Raise `RefusedError` if a result has a recorded refusal, or an approver reports expiry.
+
+    Return an approver that would record a refusal if it were asked for a permit.
+    """
     (status,) = await add_later_refusals(resources, [report])
     if (record := resources.ledger.get_local(_get_refusal_key(status))) is not None:
         raise ConsentryError.from_info(decode(record.value, ErrorInfo))
     if (refusal := status.fetch_refusal) is not None and refusal.reason is RefusalReason.EXPIRED:
         raise ConsentryError.from_info(refusal)
+    if refusal is None or (result := report.result) is None:
+        return None
+    request = PreviewDeliveries(((status.contract_id, result.origin_ids, result.escrow),))
+    requests = {node.member: request for node in result.approvers}
+    for member, reply in (await resources.poll_members(requests, _TIMEOUT_SECONDS)).items():
+        if any(preview.is_provisional for preview in reply.values()):
+            return member
+    return None
 
 
 def record_refusal(resources: Resources, status: RunStatus, refusal: ErrorInfo) -> None:

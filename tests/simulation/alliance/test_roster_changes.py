@@ -363,3 +363,23 @@ def test_member_with_a_new_key_confirms_a_hold_of_0_4_0_again(monkeypatch):
 
     monkeypatch.setattr(Resources, "create_record", omit_verify_key)
     assert run_simulation(replace_member_after_hold(has_new_key=True))
+
+
+def test_policy_refusal_is_final_while_the_roster_of_the_escrow_lacks_the_owner():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            analyst = await workload.run_analysis(workload.create_draft(), 0)
+            await remove_members(escrow := get_machine(workload, ESCROW), OWNER)
+            await workload.officers[OWNER].apply_policy(replace(INITIAL_POLICY, purposes=()))
+            with pytest.raises(RefusedError):
+                await open_fetch(workload, analyst)
+            await workload.officers[OWNER].apply_policy(INITIAL_POLICY)
+            await add_member(escrow, OWNER)
+            with pytest.raises(RefusedError) as exception_info:
+                await open_fetch(workload, analyst)
+            assert exception_info.value.reason is RefusalReason.POLICY_VIOLATION
+
+    run_simulation(run_scenario())
+    edit = Edit("runs.refusals:check_contract_end", "preview.is_provisional", "False")
+    with apply_mutation([edit]), pytest.raises(UnavailableError):
+        run_simulation(run_scenario())
