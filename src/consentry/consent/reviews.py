@@ -30,6 +30,8 @@ from consentry.model.description import describe_flows, describe_terms, summariz
 from consentry.model.encoding import decode
 from consentry.model.errors import (
     ConflictError,
+    ConsentryError,
+    ErrorInfo,
     InvalidContractError,
     NotFoundError,
     PermissionDeniedError,
@@ -192,27 +194,33 @@ class Reviews:
             await self._endorse(contract_id, key, own_endorsement, outcome)
             endorsements = await list_endorsements(resources, contract_id, scopes)
             officers = await list_endorsers(resources, entry.contract, endorsements, scopes)
+            proposal = None
             if len(officers) >= check_result.required_officers:
                 for endorsement in endorsements:
                     added = endorsement.conditions.cover_all_tables(entry.contract.computation)
                     decision = replace(decision, conditions=decision.conditions.merge(added))
                 proposal = replace(decision, officers=officers, message="")
-            elif conditions != Conditions() and (rival := await self._find_rule_approval(entry)):
-                proposal = rival
-            else:
+            elif conditions != Conditions():
+                proposal = await self._find_rule_approval(entry)
+            proposal = await outcome.decide_value("proposal", proposal, DecisionRecord | None)
+            if proposal is None:
                 return await self._describe(contract_id)
             decision = await self._decide(entry, proposal, outcome)
             if decision.is_approved and not _has_conditions(decision, conditions):
                 decision = await self._withdraw_endorsement(entry, key)
+            refusal = None
             try:
                 # If this request made the decision, a release may have preceded a revocation.
                 await self._check_decision(
                     contract_id, decision, conditions, may_be_revoked=user.name in decision.officers
                 )
             except (ConflictError, RefusedError) as error:
-                marker = resources.create_record(get_void_endorsement_key(key), str(error))
+                refusal = error.to_info()
+            if refusal := await outcome.decide_value("refusal", refusal, ErrorInfo | None):
+                chosen_error = ConsentryError.from_info(refusal)
+                marker = resources.create_record(get_void_endorsement_key(key), str(chosen_error))
                 await resources.ledger.append([marker])
-                raise
+                raise chosen_error
             return await self._describe(contract_id)
 
     async def reject(

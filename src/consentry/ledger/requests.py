@@ -13,7 +13,7 @@ A refused request therefore never takes effect, and an accepted one does so at m
 import itertools
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from typing import TypeVar
+from typing import Any, TypeVar
 
 from consentry.ledger.intents import Intents, Write
 from consentry.ledger.interface import Ledger, Record
@@ -43,6 +43,10 @@ class RequestOutcome:
     ) -> ResultT:
         """Return or raise the result of `checks` that all copies use for their try `index`."""
         return await checks()
+
+    async def decide_value(self, name: str, value: ResultT, value_type: Any) -> ResultT:
+        """Return the `value` that all copies use for `name`, a step that follows their write."""
+        return value
 
     async def commit_record(
         self, ledger: Ledger, checks: Callable[[], Awaitable[Record]]
@@ -128,6 +132,13 @@ class RecordedOutcome(RequestOutcome):
             raise ConsentryError.from_info(refusal)
         await self.check_token()  # The checks, or a pause, may have taken any time.
         return decode(result, result_type)
+
+    async def decide_value(self, name: str, value: ResultT, value_type: Any) -> ResultT:
+        key = get_sequence_key(f"request/{compute_digest((self._identity, name))}/", 0)
+        proposal = Record(key, encode(value), self._environment.get_time())
+        (record,) = await self._ledger.decide([proposal])
+        chosen: ResultT = decode(record.value, value_type)
+        return chosen
 
     async def confirm_error(self, error: ConsentryError) -> None:
         """Return or raise a final error only if no copy can act against it.

@@ -5,7 +5,9 @@ from unittest import mock
 
 import pytest
 
+from consentry.ledger.requests import RecordedOutcome
 from consentry.model.consent import Scope
+from consentry.model.records import EndorsementRecord
 from tests.simulation.alliance.scenarios import start_workload
 from tests.simulation.alliance.test_conditions import (
     LIMIT,
@@ -14,7 +16,9 @@ from tests.simulation.alliance.test_conditions import (
     call_service,
     submit_draft,
 )
-from tests.simulation.alliance.test_late_requests import SECOND_OFFICER
+from tests.simulation.alliance.test_late_requests import SECOND_OFFICER, get_error
+from tests.simulation.alliance.test_refused_approvals import list_audited_users
+from tests.simulation.alliance.users import OFFICER
 from tests.simulation.alliance.workload import ESCROW, OWNERS
 from tests.simulation.mutation import Edit, apply_mutation
 from tests.simulation.runner import run_simulation
@@ -160,3 +164,58 @@ def test_first_approval_counts_unless_both_trust_and_revocation_follow_it(is_rev
             assert (await give_second_approval(world, contract_id)).state == "approved"
 
     run_simulation(run_scenario())
+
+
+def test_late_copy_of_an_acknowledged_approval_keeps_its_endorsement():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            world, [machine] = workload.world, workload.world.list_machines(OWNER)
+            await trust_escrows(world, 1, [ESCROW])
+            contract_id = (await submit_draft(workload)).contract_id
+            await asyncio.sleep(1)
+            reviews = machine.services.reviews
+
+            def start_copy():
+                outcome = RecordedOutcome(
+                    machine.environment, machine.ledger, "id", mock.AsyncMock()
+                )
+                return machine.process.create_task(
+                    reviews.approve(SECOND_OFFICER, contract_id, LIMIT, outcome)
+                )
+
+            await start_copy()
+            await machine.process.create_task(reviews.reject(OFFICER, contract_id, ""))
+            rules = [{"name": "all", "when": "true", "action": "approve"}]
+            with mock.patch("consentry.consent.policies.list_loosenings", return_value=[]):
+                await apply_policy(world, OWNER, 2, required_officers=2, rules=rules)
+            await get_error(start_copy())
+            assert await list_audited_users(machine, "endorsement") == [SECOND_OFFICER.name]
+
+    run_simulation(run_scenario())
+    edit = Edit("ledger.requests:RecordedOutcome.decide_value", "return chosen", "return value")
+    with apply_mutation([edit]), pytest.raises(AssertionError):
+        run_simulation(run_scenario())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an endorsement of 0.4.0 names no generation"
+)
+def test_first_approval_of_an_older_release_survives_an_earlier_revocation():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            world = workload.world
+            await trust_escrows(world, 1, ESCROWS)
+            await workload.officers[OWNER].revoke(ESCROW_SCOPE)
+            await trust_escrows(world, 2, [ESCROW])
+            reviews = world.list_machines(OWNER)[0].services.reviews
+            endorse = reviews._endorse
+
+            def endorse_in_old_format(contract_id, key, record, outcome):
+                old_record = EndorsementRecord(record.user, record.conditions)
+                return endorse(contract_id, key, old_record, outcome)
+
+            with mock.patch.object(reviews, "_endorse", endorse_in_old_format):
+                contract_id = await give_first_approval(workload)
+            return await give_second_approval(world, contract_id)
+
+    assert run_simulation(run_scenario()).state == "approved"
