@@ -347,6 +347,23 @@ def test_purpose_revocation_stored_as_written_stays_in_force():
     run_simulation(run_scenario())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the upgrade dates its copy anew")
+def test_purpose_revocation_stored_as_written_keeps_its_time():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            owner, scope = get_machine(workload, OWNERS[0]), Scope("purpose", "Fraud")
+            with store_purposes_as_written():
+                await revoke_scope(owner, scope)
+            await asyncio.sleep(60)
+            upgrade_time = owner.environment.get_time()
+            await restart_machine(workload, owner)
+            call = owner.services.revocations.get_status(OFFICER, scope)
+            return (await owner.process.create_task(call)).recorded_at, upgrade_time
+
+    recorded_at, upgrade_time = run_simulation(run_scenario())
+    assert recorded_at < upgrade_time - 30
+
+
 def test_purpose_revocation_stored_as_written_keeps_its_generation():
     async def run_scenario():
         async with start_workload(0) as workload:
