@@ -10,6 +10,7 @@ from consentry.model.contract import ReuseDraft
 from tests.simulation.alliance.data import TABLES
 from tests.simulation.alliance.scenarios import SCOPE, start_workload
 from tests.simulation.alliance.test_escrow_limits import list_step_ids
+from tests.simulation.alliance.test_refused_approvals import list_audited_users
 from tests.simulation.alliance.users import OFFICER
 from tests.simulation.alliance.workload import ESCROW, OWNERS, RETAINING_POLICY
 from tests.simulation.runner import run_simulation
@@ -80,3 +81,21 @@ def test_revocation_deletes_the_file_of_a_result_that_may_have_expired(valid_for
             assert workload.world.storages[ESCROW].deleted_blob_ids
 
     run_simulation(run_scenario())
+
+
+LACKS_RECEIPT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a deletion by expiry has no receipt"
+)
+
+
+@pytest.mark.parametrize("valid_for", ["1h", pytest.param("2m", marks=LACKS_RECEIPT)])
+def test_revocation_obtains_the_receipt_of_a_result_that_may_have_expired(valid_for):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await workload.run_analysis(workload.create_draft(valid_for=valid_for), fetch_count=0)
+            await asyncio.sleep(200)
+            await workload.officers[OWNER].revoke(SCOPE)
+            await asyncio.sleep(360)
+            return await list_audited_users(workload.world.list_machines(OWNER)[0], "deletion")
+
+    assert run_simulation(run_scenario())
