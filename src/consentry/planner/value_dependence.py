@@ -111,6 +111,13 @@ def _differ(planned: Json, actual: Json, uses: Sequence[_Position]) -> bool:
     planned_nodes, actual_nodes = map(_group_by_position, (planned, actual))
     if _has_unmatched_cast(planned_nodes, actual_nodes, uses):
         return True
+    for position in planned_nodes.keys() - actual_nodes.keys():
+        # The binder derived this constant from a parameter's type, and has no value to compare.
+        if any(_is_within(use, position) for use in uses) and any(
+            node["type"] == "VALUE_CONSTANT" and not _has_parameter(node)
+            for node in planned_nodes[position]
+        ):
+            return True
     for position, nodes in actual_nodes.items():
         if not (expected := planned_nodes.get(position)):
             continue
@@ -135,12 +142,24 @@ def _has_unmatched_cast(
     merged = [node for node in removed if node["type"] != "OPERATOR_CAST" or _is_foldable(node)]
     merged_ids = set(map(id, iter_nodes(merged)))
     folded = [key for key, nodes in actual.items() if any("value" in node for node in nodes)]
+    # The position of a nested operator, as in `x * (1 + $p)`, does not span its operands.
+    operators = [node for key in folded for node in planned.get(key, ()) if _is_foldable(node)]
+    folded += (
+        key
+        for operator in operators
+        for key in _group_by_position(operator)
+        if not any(_is_within(use, key) for use in uses)
+    )
     return any(
         node["type"] == "OPERATOR_CAST" and id(node) not in merged_ids
         for key in planned.keys() ^ actual.keys()
-        if not any(item[0] <= key[0] and sum(key) <= sum(item) for item in (*folded, *uses))
+        if not any(_is_within(key, item) for item in (*folded, *uses))
         for node in planned.get(key) or actual[key]
     )
+
+
+def _is_within(inner: _Position, outer: _Position) -> bool:
+    return outer[0] <= inner[0] and sum(inner) <= sum(outer)
 
 
 def _group_by_position(plan: Json) -> dict[_Position, list[Json]]:

@@ -224,3 +224,31 @@ def test_text_from_a_subquery_is_not_rounded(sql, column, exact, inexact):
 
 def test_written_cast_of_text_from_a_subquery_may_round():
     check_draft("SELECT id FROM alliance.t, (SELECT $p AS v) WHERE id = v::INTEGER", p="1.5")
+
+
+@pytest.mark.parametrize("value", [0.25, Decimal("0.25"), 25])
+@pytest.mark.parametrize(
+    "item",
+    [
+        "id * (1 + $rate)",
+        "id / (1.5 - $rate)",
+        "id * (100 * ($rate + 1))",
+        "id * (1 + $rate / 100)",
+        "id * (1::DOUBLE + $rate)",
+        "paid_at > DATE '2027-01-01' + $rate::INT",
+        "paid_at > $day - INTERVAL '1' DAY OR id > $rate",
+    ],
+)
+def test_literal_that_is_folded_with_a_parameter_keeps_the_narrow_plan(alliance, item, value):
+    sql, values = f"SELECT {item} {PAYMENTS} WHERE dst > 1", VALUES | {"rate": value}
+    plan = alliance.plan(sql, values)
+    assert plan.fragments[0].row_filter == "dst > 1"
+    assert alliance.assert_matches_pooled(plan, sql, values) > 0
+    check_values(alliance, sql, values)
+
+
+def test_folded_cast_whose_type_depends_on_a_value_has_the_conservative_plan(alliance):
+    sql = f"SELECT sum(id * (cast_to_type(1.3, {PART}) + $rate)) {PAYMENTS} WHERE dst > 1"
+    plan = alliance.plan(sql, values := VALUES | {"rate": 0.25})
+    assert all("output" in usage.uses for usage in plan.column_usage)
+    assert alliance.assert_matches_pooled(plan, sql, values) > 0
