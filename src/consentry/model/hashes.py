@@ -1,10 +1,12 @@
 """The hashes by which a policy names a query or a function."""
 
 import re
+from collections.abc import Sequence
 
+from consentry.model.column_types import strip_type_width
 from consentry.model.contract import Contract
 from consentry.model.encoding import compute_digest
-from consentry.model.plan import PlanRequest
+from consentry.model.plan import ColumnUsage, PlanRequest
 from consentry.model.sql import normalize_tokens, quote_identifier
 
 _HASH_FORMAT_VERSION = 1
@@ -23,10 +25,12 @@ def get_function_hash(contract: Contract) -> str | None:
 def get_template_hash(contract: Contract) -> str:
     """Return a prefix of the text hash, then a digest that adds the columns that names can bind to.
 
-    A name binds differently only if a table gains or loses a column of that name.
+    A name binds differently only if a table gains or loses a column of that name. Another type
+    can change an operator: `//` truncates only integers.
     """
     text_hash = compute_text_hash(contract)
-    digest = compute_digest((text_hash, _list_bindable_columns(contract.computation)))
+    columns = _list_bindable_columns(contract.computation, contract.plan.column_usage)
+    digest = compute_digest((text_hash, columns))
     return text_hash[:_TEXT_PREFIX_LENGTH] + digest[_TEXT_PREFIX_LENGTH:]
 
 
@@ -55,11 +59,15 @@ def compute_text_hash(contract: Contract) -> str:
     )
 
 
-def _list_bindable_columns(computation: PlanRequest) -> list[tuple[str, ...]]:
-    """Return the sorted (schema, table, column, expanded STRUCT type) of each named column.
+def _list_bindable_columns(
+    computation: PlanRequest, column_usage: Sequence[ColumnUsage]
+) -> list[tuple[str, ...]]:
+    """Return the sorted (schema, table, column, type) of each named column.
 
-    A name does not count after `AS`, a schema, or the name or alias of another table.
+    A name does not count after `AS`, a schema, or the name or alias of another table. A column of
+    an `alliance.` table also counts if it is used without its name, as by `*`.
     """
+    used = {(item.table, item.column) for item in column_usage if item.uses and not item.owner}
     tokens = "".join(normalize_tokens(sql) for _, sql in computation.queries)
     tables = {(table.owner or "alliance", table.table): table for table in computation.tables}
     aliases = {
@@ -68,7 +76,7 @@ def _list_bindable_columns(computation: PlanRequest) -> list[tuple[str, ...]]:
     }
     qualifiers = {schema for schema, _ in tables}.union(*aliases.values())
     has_unnamed_read = _UNNAMED_READ.search(tokens)
-    has_expansion = _STRUCT_EXPANSION.search(tokens)
+    has_expansion = bool(_STRUCT_EXPANSION.search(tokens))
     columns: list[tuple[str, ...]] = []
     for key, table in tables.items():
         prefixes = ["as", *(re.escape(f"{name} .") for name in sorted(qualifiers - aliases[key]))]
@@ -78,11 +86,18 @@ def _list_bindable_columns(computation: PlanRequest) -> list[tuple[str, ...]]:
             (
                 *key,
                 column.name.encode().lower().decode(),  # DuckDB folds only ASCII letters
-                column.type if has_expansion and column.type.startswith("STRUCT") else "",
+                _format_type(column.type, has_expansion),
             )
             for column in table.columns
             if has_unnamed_read
+            or (not table.owner and (table.table, column.name) in used)
             or f" {quote_identifier(column.name.lower())} " in names
             or normalize_tokens.__wrapped__(column.name) in names  # Keeps statements in the cache
         ]
     return sorted(columns)
+
+
+def _format_type(type_name: str, has_expansion: bool) -> str:
+    """The fields of a STRUCT count only if `has_expansion`."""
+    is_omitted = type_name.startswith("STRUCT") and not has_expansion
+    return "" if is_omitted else strip_type_width(type_name)

@@ -184,3 +184,30 @@ def test_column_change_after_the_review_needs_an_officer(
     officer, run = alliance.connect("bank_02", "officer"), analyst.submit(contract)
     wait_for_review(officer, run)
     assert "gained or lost a column" in officer.get_contract(run.contract_id).message
+
+
+@pytest.mark.parametrize(
+    ("table", "items", "reviewed_columns", "changed_type"),
+    [
+        ("retyped", "balance // 100 * 100", {"balance": [1]}, pyarrow.decimal128(21, 2)),
+        ("widened", "*", {}, pyarrow.int64()),
+    ],
+)
+def test_reloaded_share_that_exposes_exact_values_needs_an_officer(
+    alliance, analyst, apply_policy, table, items, reviewed_columns, changed_type
+):
+    def load_columns(bank, columns):
+        rows = pyarrow.table({"number": [1], **columns})
+        alliance.connect(bank, "admin").load_table(table, rows, mode="replace")
+
+    sql, owners = f"SELECT {items} FROM alliance.{table}", ["bank_01", "bank_02"]
+    contract = create_contract(sql=sql, owners=owners, escrows=["bank_03"], parameters={})
+    load_columns("bank_02", {"balance": [1234]})
+    load_columns("bank_01", reviewed_columns)
+    reviewed_hash = analyst.explain(contract).template_hash
+    apply_policy("bank_02", rules=[], templates=[{"name": "reviewed", "hash": reviewed_hash}])
+    assert analyst.submit(contract).fetch_result(TIMEOUT_SECONDS).num_rows == 2
+    load_columns("bank_01", {"balance": pyarrow.array([1]).cast(changed_type)})
+    wait_until(lambda: analyst.explain(contract).template_hash != reviewed_hash)
+
+    wait_for_review(alliance.connect("bank_02", "officer"), analyst.submit(contract))

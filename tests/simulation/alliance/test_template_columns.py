@@ -5,6 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from consentry.consent.messages import CATALOG_LIFETIME_SECONDS
 from consentry.model.plan import Column
 from consentry.planner.api import create_plan
 from tests.simulation.alliance import planner
@@ -45,8 +46,8 @@ async def get_state_after_change(reviewed_columns, changed_columns):
         template = {"name": "reviewed", "hash": (await submit_contract(workload)).template_hash}
         await apply_policy(world, OWNER, 2, templates=[template])
         world.storages[OTHER_OWNER].columns = changed_columns
-        await apply_policy(world, OTHER_OWNER, 2, host_for=[REQUESTER])  # Invalidates its catalog
-        await asyncio.sleep(5)
+        await apply_policy(world, OTHER_OWNER, 2, host_for=[REQUESTER])
+        await asyncio.sleep(CATALOG_LIFETIME_SECONDS + 1)
         return (await submit_contract(workload)).state
 
 
@@ -66,7 +67,7 @@ def test_template_approves_under_the_reviewed_columns():
             ALL_COLUMNS,
             Edit(
                 "model.hashes:get_template_hash",
-                "_list_bindable_columns(contract.computation)",
+                "_list_bindable_columns(contract.computation, contract.plan.column_usage)",
                 "[]",
             ),
         ),
@@ -83,4 +84,11 @@ def test_template_that_was_reviewed_with_an_incomplete_share_approves_nothing(
     columns = planner.COLUMNS, changed_columns
     assert run_simulation(get_state_after_change(*columns)) == "pending"
     with apply_mutation([edit]):
+        assert run_simulation(get_state_after_change(*columns)) == "approved"
+
+
+def test_template_approves_nothing_after_another_owner_changes_the_united_type():
+    columns = ALL_COLUMNS, (*planner.COLUMNS, Column("score", "DECIMAL(21,2)"))
+    assert run_simulation(get_state_after_change(*columns)) == "pending"
+    with apply_mutation([Edit("model.hashes:_format_type", "strip_type_width(type_name)", '""')]):
         assert run_simulation(get_state_after_change(*columns)) == "approved"

@@ -23,7 +23,7 @@ def create_variant(sql, *added_names, type_name="BIGINT"):
             ("bank_03", "requests", (*added_names, "number")),
         )
     )
-    contract = create_contract(sql=sql)
+    contract = create_contract(sql=sql, uses={})
     computation = replace(contract.computation, tables=(*contract.computation.tables, *tables))
     return replace(contract, computation=computation)
 
@@ -100,3 +100,29 @@ def test_hashes_that_policies_store_keep_approving():
 def test_added_column_goes_to_review_under_a_text_hash():
     text_hash = compute_text_hash(create_variant(KEY_SQL))
     assert list_actions(text_hash, create_variant(KEY_SQL, "id")) == ["review", "review"]
+
+
+@pytest.mark.parametrize(
+    ("reviewed_type", "changed_type", "expected_action"),
+    [
+        ("BIGINT", "DECIMAL(21,2)", "review"),
+        ("BIGINT", "DECIMAL(20,0)", "review"),
+        ("INTEGER", "DOUBLE", "review"),
+        ("DECIMAL(18,2)", "DECIMAL(22,6)", "review"),
+        ("BIGINT", "VARCHAR", "review"),
+        ("INTEGER", "BIGINT", "approve"),
+        ("DECIMAL(12,2)", "DECIMAL(18,2)", "approve"),
+    ],
+)
+def test_hash_covers_a_type_but_not_its_width(reviewed_type, changed_type, expected_action):
+    template_hash = get_template_hash(create_variant(KEY_SQL, type_name=reviewed_type))
+    changed = create_variant(KEY_SQL, type_name=changed_type)
+    assert list_actions(template_hash, changed) == [expected_action] * 2
+
+
+@pytest.mark.parametrize(("uses", "expected_action"), [(("output",), "review"), ((), "approve")])
+def test_hash_covers_the_columns_that_a_star_reads_from_an_alliance_table(uses, expected_action):
+    sql = "FROM alliance.transactions"
+    reviewed = create_contract(sql=sql, uses={"id": ("output",)})
+    changed = create_contract(sql=sql, uses={"id": ("output",), "amount": uses})
+    assert list_actions(get_template_hash(reviewed), changed) == [expected_action] * 2
