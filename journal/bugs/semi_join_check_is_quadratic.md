@@ -11,6 +11,7 @@
 - **Open:** A correlated `EXISTS` with an inequality has every matching pair in its subquery, and so in the check and in
   the generated query. 0.4.0 has them too: its check exceeded 1 GB for 40,000 rows. Write a `SEMI JOIN`.
 - **Test:** `tests/unit/planner/test_subquery_sizes.py::test_check_of_a_selective_inequality_emits_a_linear_row_count`,
-  an expected failure for `EXISTS`, and `test_residual_matches_count_inside_and_outside_the_sample`
+  an expected failure for `EXISTS`, another in `test_check_of_an_inequality_that_few_subjects_pass_emits_a_linear_row_count`,
+  and `test_residual_matches_count_inside_and_outside_the_sample`
 - **Failed attempts:** With only the first sample, a condition that under a quarter of the subjects pass stayed quadratic,
   and exceeded 1 GB for 40,000 rows.

@@ -416,9 +416,12 @@ def _list_frame_rows(
     has_literal_offsets = all(strip_casts(item).kind == "constant" for item in frame.children)
     is_inclusive = has_literal_offsets and not is_one_sided and "EXCLUDE" not in frame.name
     condition = _find_call_condition(call)
-    # `_measure_extension` has already restricted the rows to a window condition.
-    if is_inclusive and (not condition or _find_window_condition(call)):
+    if is_inclusive and not condition:
         return []
+    inputs = _list_inputs(call.children[CallClause.ARGUMENTS], child, rules)
+    # `_measure_extension` has already restricted the ungrouped rows to a window condition.
+    if is_inclusive and _find_window_condition(call):
+        inputs = [source for source in inputs if source.size]
 
     def select_item(item: Expression) -> Expression:
         selected = _select_frame_item(call, outputs, item)
@@ -428,7 +431,7 @@ def _list_frame_rows(
         return selected
 
     sources = []
-    for source in _list_inputs(call.children[CallClause.ARGUMENTS], child, rules):
+    for source in inputs:
         sizes = [
             _aggregate_frame(call, outputs, DISTINCT_COUNT_TEMPLATE, SIZE_TYPE, item)
             for item in source.ids
@@ -460,12 +463,12 @@ def _select_frame_item(call: Expression, outputs: _Outputs, item: Expression) ->
 
 
 def _list_inputs(value: Expression, child: Measured, rules: SizeRules) -> list[Source]:
-    """Return the ungrouped limited rows behind `value`, an argument of a window call."""
+    """Return the limited rows or groups behind `value`, an argument of a window call."""
     sources = (child.sources[index] for index in sorted(child.find_sources(value)))
     return [
         replace(source, is_collection=True, defines_rows=False, is_window_input=True)
         for source in sources
-        if source.size is None and rules.is_limited(source)
+        if (source.size is None or rules.counts_per_call) and rules.is_limited(source)
     ]
 
 
@@ -600,7 +603,8 @@ def _measure_subquery(
     operands, keys = _split_equalities(join)
     if keys:
         relation, matches = _join_matches(join, join.inputs[1], join.conditions, keys, subjects)
-    elif keyed and has_ids and join.kind != "ANTI":  # One subject may have many keyed values
+    elif has_ids and join.kind != "ANTI" and (keyed or (join.kind == "SEMI" and _list_keys(join))):
+        # One subject may have many keyed values.
         relation, matches = _join_residual_matches(join, subjects)
     is_unmatched = create_generated("BOOLEAN", "{} IS NULL", relation.columns[-1])
     compared_size = None
@@ -777,14 +781,18 @@ def _test_identity(left: Expression, right: Expression) -> Expression:
     return Expression("function", "BOOLEAN", NOT_DISTINCT, (left, right))
 
 
-def _sample_subjects(join: Join, sources: list[Source]) -> list[Relation]:
-    """Return a sample of the right rows for each of `_SAMPLE_FACTORS`, taken per equal key."""
-    right = join.inputs[1]
-    keys = [
+def _list_keys(join: Join) -> list[Expression]:
+    """Return the right operand of each equality among the conditions of `join`."""
+    return [
         key
         for item in join.conditions
         for key in _split_equalities(replace(join, conditions=(item,)))[1]
     ]
+
+
+def _sample_subjects(join: Join, sources: list[Source]) -> list[Relation]:
+    """Return a sample of the right rows for each of `_SAMPLE_FACTORS`, taken per equal key."""
+    right, keys = join.inputs[1], _list_keys(join)
     partition = create_list_clause("PARTITION BY " if keys else "", keys)
     ids = create_list_clause("", [item for source in sources for item in source.ids])
     rank = create_generated(SIZE_TYPE, "dense_rank() OVER ({} ORDER BY hash({}))", partition, ids)
@@ -833,7 +841,11 @@ def _measure_aggregate(relation: Aggregate, child: Measured, rules: SizeRules) -
         return frozenset([sources.index(source)])
 
     group_sources = _find_group_sources(relation, child)
-    if len(merged := [i for i in sorted(group_sources) if not sources[i].has_subject]) > 1:
+    without_subject = [i for i in sorted(group_sources) if not sources[i].has_subject]
+    # The frame of a window call has rows of other groups, so it must not be the largest source.
+    if merged := [i for i in without_subject if not sources[i].is_window_input]:
+        group_sources = group_sources.difference(without_subject).union(merged)
+    if len(merged) > 1:
         tables = frozenset(table for i in merged for table in sources[i].tables)
         sizes = [size for i in merged if (size := sources[i].size)]
         ids = tuple(item for i in merged for item in sources[i].ids)
@@ -861,9 +873,15 @@ def _measure_aggregate(relation: Aggregate, child: Measured, rules: SizeRules) -
                 indexes |= add_source(collection)
         if rules.counts_per_call and (condition := _find_call_condition(call)):
             counted = child.find_sources(*call.children) or range(len(child.sources))
-            # The call may skip the rows that another branch adds to a subquery's subjects.
-            united = (i for i, s in enumerate(child.sources) if s.is_united and s.is_filter_only)
-            for source in (child.sources[index] for index in sorted({*counted, *united})):
+            # The call may skip the rows that another branch adds to a subquery's subjects, and its
+            # FILTER may test that subquery.
+            has_filter = bool(call.children[CallClause.FILTER].children)
+            subqueries = (
+                i
+                for i, s in enumerate(child.sources)
+                if s.is_filter_only and (s.is_united or (has_filter and not s.is_scalar))
+            )
+            for source in (child.sources[index] for index in sorted({*counted, *subqueries})):
                 passing = source.map_expressions(partial(restrict_value, condition=condition))
                 indexes |= add_source(_aggregate_source(passing, outputs))
         feeds.append(indexes | group_sources)

@@ -3,8 +3,9 @@
 import json
 
 import pytest
+from msgspec.structs import replace
 
-from consentry.model.plan import MIN_GROUP_SIZE_PARAMETER
+from consentry.model.plan import MIN_GROUP_SIZE_PARAMETER, GroupGuard
 from consentry.planner.api import create_plan
 from consentry.planner.syntax import iter_nodes
 from tests.unit.planner.execution import Alliance
@@ -491,12 +492,13 @@ def test_residual_matches_count_inside_and_outside_the_sample(bound, is_large):
     assert run_query(loaded, sql, is_strict=False) == ([(20,)] if is_large else "small")
 
 
-def count_check_rows(clause, row_count):
-    """Return the rows that all operators of a check emit. 5% of the accounts have a credit."""
+def count_check_rows(clause, row_count, credit_interval=20):
+    """Return the rows that all operators of a check emit. 1 in `credit_interval` accounts match."""
     loaded = Alliance(
         ("bank_02",),
         f"CREATE TABLE {ACCOUNTS} AS SELECT i AS id, 1 AS region, "
-        f"if(i % 20 = 0, {row_count} + i, 0) AS credit FROM range({row_count}) t(i);"
+        f"if(i % {credit_interval} = 0, {row_count} + i, 0) AS credit "
+        f"FROM range({row_count}) t(i);"
         f"CREATE TABLE {PAYMENTS} AS SELECT i AS amount, 1 AS origin FROM range({row_count}) t(i);",
     )
     loaded.stage(plan := create_plan(create_request(loaded, f"SELECT count(*) FROM {clause}")))
@@ -529,3 +531,103 @@ def test_union_of_a_limited_join_and_an_unlimited_table_is_delivered(banks):
         "ON id = account UNION ALL SELECT 2 FROM bank_02.payments) GROUP BY 1"
     )
     assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
+
+
+@pytest.mark.parametrize("other_subjects", [{}, {"payments": "account"}])
+@pytest.mark.parametrize(
+    ("condition", "is_large"),
+    [
+        ("account IN (SELECT id FROM {} WHERE customer = 7)", False),
+        ("EXISTS (FROM {} a WHERE id = account AND a.customer = 7)", False),
+        ("account NOT IN (SELECT id FROM {} WHERE customer <> 7)", False),
+        ("account IN (SELECT id FROM {} WHERE customer > 7)", True),
+        ("EXISTS (FROM {} a WHERE id = account AND a.customer > 7)", True),
+    ],
+)
+def test_subquery_in_an_aggregate_filter_has_its_own_size(
+    customers, condition, is_large, other_subjects
+):
+    sql = (
+        f"SELECT sum(account) FILTER ({condition.format(ACCOUNTS)}) FROM {PAYMENTS} "
+        "WHERE account < 600"
+    )
+    rows = run_query(customers, sql, False, subject="customer", other_subjects=other_subjects)
+    assert rows == (list_rows(customers.pooled, sql) if is_large else "small")
+
+
+@pytest.fixture(scope="module")
+def payers():
+    """Each customer has 20 accounts, and each account gets a payment from another customer."""
+    return Alliance(
+        ("bank_01", "bank_02"),
+        f"CREATE TABLE {ACCOUNTS} AS SELECT i AS id, i // 20 AS customer FROM range(600) t(i);"
+        f"CREATE TABLE {PAYMENTS} AS SELECT i AS account, i % 30 AS customer FROM range(600) t(i);"
+        f"CREATE TABLE bank_01.accounts AS FROM {ACCOUNTS};"
+        f"CREATE TABLE bank_01.payments AS FROM {PAYMENTS};",
+    )
+
+
+IS_TARGET = f"account IN (SELECT id FROM {ACCOUNTS} WHERE customer = 7)"
+IS_NOT_OTHER = f"account NOT IN (SELECT id FROM {ACCOUNTS} WHERE customer <> 7)"
+OUTER_SUBJECT_FAILURE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/outer_subjects_pass_subquery_size.md"
+)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT sum(account) FILTER ({IS_TARGET}) FROM {PAYMENTS}",
+        pytest.param(
+            f"SELECT max(cell) FROM (SELECT sum(account) FILTER ({IS_TARGET}) OVER () AS cell "
+            f"FROM {PAYMENTS})",
+            marks=OUTER_SUBJECT_FAILURE,
+        ),
+        pytest.param(
+            f"SELECT sum(account) FROM {PAYMENTS} WHERE {IS_NOT_OTHER}", marks=OUTER_SUBJECT_FAILURE
+        ),
+    ],
+)
+def test_payments_of_many_subjects_to_one_subject_are_refused(payers, sql):
+    options = {"subject": "customer", "other_subjects": {"payments": "customer"}}
+    assert run_query(payers, sql, False, **options) == "small"
+
+
+@OUTER_SUBJECT_FAILURE
+def test_subjects_of_the_requester_do_not_count_for_unmatched_keys(payers):
+    sql = f"SELECT count(*) FROM bank_01.payments WHERE {IS_NOT_OTHER}"
+    request = payers.create_request(sql, subjects={"accounts": "customer", "payments": "customer"})
+    guard = GroupGuard((("bank_01", "payments"), ("bank_02", "accounts")), ("bank_01",), False)
+    payers.stage(plan := create_plan(replace(request, group_guard=guard)))
+    checks = (
+        list_rows(payers.escrow, check_sql, {MIN_GROUP_SIZE_PARAMETER: SIZE_MIN})
+        for check_sql in plan.queries[0].group_checks
+    )
+    assert min(size for ((size, _, _),) in checks if size is not None) < SIZE_MIN
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no sample has enough matches")
+def test_check_of_an_inequality_that_few_subjects_pass_emits_a_linear_row_count():
+    clause = f"{PAYMENTS} SEMI JOIN {ACCOUNTS} ON region = origin AND credit > amount"
+    small, large = (count_check_rows(clause, count, 2000) for count in (20000, 80000))
+    assert large / small < 5
+
+
+@pytest.mark.parametrize(
+    ("condition", "is_large"),
+    [
+        ("b.id % 20 = a.id % 20 AND b.customer >= a.customer", True),
+        ("b.id = a.id AND b.customer >= a.customer AND a.customer = 7", False),
+        ("b.id % 20 = a.id % 20 AND a.customer = 7", False),
+        ("b.id % 20 = a.id % 20 AND b.customer = 7", False),
+        ("b.id % 20 = a.id % 20 AND b.customer = 7 AND b.id > a.id", False),
+    ],
+)
+@pytest.mark.parametrize("join", ["JOIN", "SEMI JOIN"])
+def test_each_hop_of_a_semi_join_with_an_inequality_is_counted(payers, join, condition, is_large):
+    sql = (
+        f"SELECT count(*) FROM {PAYMENTS} p SEMI JOIN (SELECT a.* FROM {ACCOUNTS} a {join} "
+        f"{ACCOUNTS} b ON {condition}) h ON h.id = p.account AND h.id > p.customer"
+    )
+    expected = list_rows(payers.pooled, sql) if is_large else "small"
+    assert run_query(payers, sql, False, subject="customer") == expected

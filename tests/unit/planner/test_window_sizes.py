@@ -1,5 +1,7 @@
 """A cell that a window call copies to other rows has the size of the rows that supply it."""
 
+import re
+
 import pytest
 
 from consentry.model.plan import MIN_GROUP_SIZE_PARAMETER
@@ -213,4 +215,111 @@ def test_nested_window_aggregates_are_measured(banks):
     for _ in range(4):
         sql = f"SELECT id, balance + min(balance) OVER (ORDER BY id) AS balance FROM ({sql})"
     sql = f"SELECT sum(balance) FROM ({sql})"
+    assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
+
+
+SUBJECT_GROUPS = [
+    "(SELECT id, sum(balance) AS balance, sum(bonus) AS bonus FROM alliance.accounts GROUP BY 1)",
+    "(SELECT DISTINCT id, balance, bonus FROM bank_02.accounts)",
+]
+
+
+@pytest.mark.parametrize("groups", SUBJECT_GROUPS)
+@pytest.mark.parametrize(
+    ("call", "is_large"),
+    [
+        ("first_value(balance) OVER (ORDER BY id)", False),
+        ("mode(balance) OVER (ORDER BY id)", False),
+        ("sum(balance) FILTER (id = 7) OVER ()", False),
+        ("sum(if(id = 7, balance, NULL)) OVER ()", False),
+        ("max(bonus) OVER ()", False),
+        ("lag(balance) OVER (ORDER BY id)", True),
+        ("rank() OVER (ORDER BY balance)", True),
+        ("sum(balance) OVER ()", True),
+        ("sum(balance * 2) OVER (ORDER BY id ROWS 2 PRECEDING)", True),
+        ("sum(balance) FILTER (id % 2 = 1) OVER ()", True),
+    ],
+)
+def test_window_call_over_groups_has_the_size_of_its_inputs(banks, groups, call, is_large):
+    sql = f"SELECT sum(cell) FROM (SELECT id, {call} AS cell FROM {groups}) WHERE id % 2 = 0"
+    expected = list_rows(banks.pooled, sql) if is_large else "small"
+    assert run_query(banks, sql, is_strict=False) == expected
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "first_value(total) OVER (ORDER BY region)",
+        "lag(total) OVER (ORDER BY region)",
+        "mode(total) OVER (PARTITION BY region)",
+        "sum(total) FILTER (region = 'north') OVER ()",
+        "sum(total) OVER (ORDER BY region ROWS BETWEEN 1 PRECEDING AND 1 PRECEDING)",
+    ],
+)
+@pytest.mark.parametrize(
+    "template",
+    [
+        "FROM {}",
+        "SELECT region, max(coalesce(cell, 0)) FROM {} GROUP BY 1",
+        "SELECT cell, count(*) FROM bank_02.accounts JOIN {} USING (region) GROUP BY 1",
+        "SELECT a.cell, b.cell FROM {0} a, {0} b",
+        "FROM {0} UNION ALL FROM {0}",
+    ],
+)
+def test_window_call_over_large_groups_is_delivered(banks, template, call):
+    totals = "SELECT region, sum(balance) AS total FROM bank_02.accounts WHERE id <> 7 GROUP BY 1"
+    sql = template.format(f"(SELECT region, {call} AS cell FROM ({totals}))")
+    assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a receiving row counts for itself")
+def test_window_value_that_only_rows_of_the_requester_receive_is_refused(banks):
+    sql = (
+        "SELECT cell, count(*) FROM (SELECT kind, max(value) OVER () AS cell FROM ("
+        "SELECT 0 AS kind, balance AS value FROM bank_02.accounts WHERE id = 7 UNION ALL "
+        "SELECT 1, amount FROM bank_01.payments)) WHERE kind = 1 GROUP BY 1"
+    )
+    assert run_query(banks, sql, is_strict=False) == "small"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each frame's subjects are counted")
+def test_check_of_a_grand_total_has_no_distinct_window(banks):
+    sql = "SELECT sum(cell) FROM (SELECT sum(balance) OVER () AS cell FROM bank_02.accounts)"
+    check_sql = create_plan(create_request(banks, sql)).queries[0].group_checks[0]
+    assert not re.search(r"count\(DISTINCT (?:(?!count\().)*?\) OVER", check_sql)
+
+
+@pytest.mark.parametrize("rows", ["bank_02.accounts", SUBJECT_GROUPS[1]])
+@pytest.mark.parametrize(
+    ("template", "is_large"),
+    [
+        ("SELECT balance, total, count(*) FROM {} GROUP BY ALL", False),
+        ("SELECT balance + total, count(*) FROM {} GROUP BY ALL", False),
+        ("SELECT count(*) FROM {} WHERE id = 7 AND total > balance", False),
+        ("SELECT count(*) FROM {} WHERE total > balance", True),
+        ("SELECT total, count(*) FROM {} GROUP BY ALL", True),
+    ],
+)
+def test_frame_does_not_enlarge_a_group_without_a_subject(banks, rows, template, is_large):
+    sql = template.format(f"(SELECT id, balance, sum(balance) OVER () AS total FROM {rows})")
+    expected = list_rows(banks.pooled, sql) if is_large else "small"
+    assert run_query(banks, sql, is_strict=False, subject=None) == expected
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/window_aggregate_refuses_large_groups.md",
+)
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT count(*) FROM bank_02.payments SEMI JOIN {} ON id = account AND total > amount",
+        "SELECT count(*) FROM bank_02.payments "
+        "WHERE account NOT IN (SELECT id FROM {} WHERE total < balance * 30)",
+        "SELECT sum(total) FROM (FROM {0} UNION ALL FROM {0} UNION ALL FROM {0})",
+    ],
+)
+def test_large_group_over_a_tested_or_united_window_aggregate_is_delivered(banks, template):
+    sql = template.format(f"(SELECT *, sum(balance) OVER () AS total FROM {SUBJECT_GROUPS[0]})")
     assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
