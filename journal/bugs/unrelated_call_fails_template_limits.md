@@ -4,7 +4,9 @@
 - **Symptom:** `country = trim($c)` beside `length(name)`, and `array_contains($c, country)` beside `id::VARCHAR`, went to
   review. 0.4.0 approved them.
 - **Cause:** From a position that `policy/parameter_uses.py` does not list, a parameter may reach every operation.
-- **Fix:** It lists `trim`, `CASE $c WHEN`, `IS DISTINCT FROM`, and the other names of list searches.
+- **Fix:** It lists `trim`, `CASE $c WHEN`, `IS DISTINCT FROM`, and the other names of list searches. After a second
+  test, it also lists `LIKE '%' || $c`, the pattern of `regexp_matches`, `WHEN $c THEN` and either argument of `list_has_any`,
+  and allows `[]` in `array_contains`.
 - **Open:** `SELECT $c AS label` beside such a call.
 - **Cost:** None.
 - **Test:** `tests/unit/policy/test_conditions.py::test_calls_on_other_columns_do_not_affect_a_listed_value`, and the expected

@@ -21,6 +21,9 @@ _SCALAR_USES = (
     rf" in \( (?:{_OPERAND} , )*{{0}}(?= [,)])",
     r" (?:lower|upper|date_trunc) \( {0}(?= [,)])",
     r" case {0}(?= when )",
+    r" when {0}(?= then )",
+    r" i?like '' \| \| {0}(?! (?:\[|\.|::))",
+    rf" regexp_(?:matches|full_match) \( {_OPERAND} , {{0}} \)",
     r" (?:limit|offset) {0}(?! (?:\[|\.|::))",
     rf" (?:contains|starts_with|ends_with|strftime|quantile\w*) \( {_OPERAND} , {{0}} \)",
 )
@@ -28,10 +31,11 @@ _LIST_USES = (
     r" in {0}(?! ::)",
     r" (?:any|all|unnest|contains) \( {0}(?= [,)])",
     r" (?:array|list)_(?:contains|has|has_any|position) \( {0}(?= [,)])",
+    rf" (?:array|list)_has_any \( (?:{_COLUMN}|\[(?: (?:{_COLUMN}|''|,))+ \]) , {{0}} \)",
 )
 _SEARCH_USES = (
     r"(?<! not) in (?:{0}(?! (?:\[|\.|::))|\( select unnest \( {0} \) \))",
-    r" (?:= any|(?:list_)?contains) \( {0}(?= [,)])",
+    r" (?:= any|(?:array_|list_)?contains) \( {0}(?= [,)])",
 )
 _SEARCH_OPERAND = r"(?: (?!(?:not|is|in) )(?:\$?\w+|''|\"[^\"]*\"|::|[-+*/%|.]+))+"
 # `@` marks parentheses in which each search is a term of AND and OR.
@@ -113,7 +117,7 @@ def _may_negate_search(sql: str, name: str) -> bool:
         text = wrapper.sub(f" {token}", text)
     search = rf" (?:= any \( {parameter} \)|in \( select unnest \( {parameter} \) \))"
     text = re.sub(search, f" in {token}", text)
-    text = re.sub(rf" (?:list_)?contains \( {parameter} ,", f" ( {token} in", text)
+    text = re.sub(rf" (?:array_|list_)?contains \( {parameter} ,", f" ( {token} in", text)
     while _INNERMOST_GROUP.search(text):
         text = _INNERMOST_GROUP.sub(reduce_group, text)
     if {"except", "(", ")", "case", "end"}.isdisjoint(text.split()):
