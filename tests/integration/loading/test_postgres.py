@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+from contextlib import suppress
 from pathlib import Path
 
 import adbc_driver_postgresql.dbapi as postgresql
@@ -355,3 +356,19 @@ def test_interval_style_applies_only_to_the_casts_of_a_query(uri, style, text_fo
     assert actual["a"][1] == ["{02:00:00}", "{03:00:00}", "{04:00:00}"]
     assert actual["b"][1] == [text.strip('(")') for text in actual["d"][1]] == expected_texts
     assert actual["c"][1] == ["(02:00:00)", None, "(04:00:00)"]
+
+
+@pytest.mark.parametrize("function", ["json_agg", "jsonb_agg"])
+def test_json_whose_item_order_differs_between_executions_is_loaded(inexact_uri, function):
+    order = "n * (1 - current_setting('extra_float_digits')::int)"  # Varies like a parallel plan
+    query = f"SELECT {function}(n ORDER BY {order}) AS v FROM generate_series(1, 3) n"
+    assert convert(PostgresSource(inexact_uri, query=query))["v"][1] == ["[1, 2, 3]"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the two checksums differ")
+def test_json_with_a_random_value_is_loaded(inexact_uri):
+    columns = {}
+    with suppress(InvalidRequestError):
+        query = "SELECT to_jsonb(gen_random_uuid()) AS v FROM generate_series(1, 99)"
+        columns = convert(PostgresSource(inexact_uri, query=query))
+    assert list(columns) == ["v"]

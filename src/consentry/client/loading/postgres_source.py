@@ -198,7 +198,7 @@ def _list_rounded_json_indexes(
     """Compare checksums under both settings, as no type distinguishes stored from computed JSON."""
     if not (indexes := _list_affected_indexes(cursor, types, {"json", "jsonb"})):
         return []
-    sums = ", ".join(f"sum(hashtext(c{index}::text)) AS c{index}" for index in indexes)
+    sums = ", ".join(_format_json_checksum(f"c{index}") for index in indexes)
     checksums = []
     for value in ("3", extra_float_digits):
         cursor.execute(f"SET LOCAL extra_float_digits = {quote_literal(value)}")
@@ -207,6 +207,14 @@ def _list_rounded_json_indexes(
     return [
         index for index, exact, actual in zip(indexes, *checksums, strict=True) if exact != actual
     ]
+
+
+def _format_json_checksum(column: str) -> str:
+    """Sum the hashes of the tokens of `column`, since a parallel `json_agg` has no fixed order."""
+    delimiters = '[]{}()":\\ \n'
+    text = f"translate({column}::text, $${delimiters}$$, '{',' * len(delimiters)}')"
+    tokens = f"unnest(string_to_array({text}, ',')) AS token"
+    return f"sum((SELECT sum(hashtext(token)) FROM {tokens}))::text AS {column}"
 
 
 def _format_nested_intervals(
