@@ -1,7 +1,11 @@
 """A gateway that has never seen an owner's catalog still records a run that needs that owner."""
 
-import pyarrow as pa
+from contextlib import suppress
 
+import pyarrow as pa
+import pytest
+
+from consentry import RefusedError
 from tests.integration.consent.helpers import (
     TIMEOUT_SECONDS,
     assert_refused,
@@ -57,3 +61,27 @@ def test_run_keeps_the_group_size_of_an_invalidated_catalog(create_alliance):
     alliance.restart_node("bank_03", 0)
     assert large_run.fetch_result(TIMEOUT_SECONDS).to_pylist() == [{"n": 27}]
     assert_refused(small_run, "postcondition_failed")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the removed subject is measured")
+def test_run_ignores_a_subject_that_an_unreachable_owner_has_removed(create_alliance):
+    alliance = create_alliance(
+        bank_count=3, nodes_per_bank=1, synthetic_row_count=0, policy=create_policy()
+    )
+    for bank in alliance.banks:
+        alliance.connect(bank, "admin").load_table("shared", pa.table({"customer": range(3)}))
+    limits = {"shared": {"min_group_size": 2, "subject": "customer"}}
+    officer, analyst = alliance.connect("bank_03", "officer"), alliance.connect("bank_01")
+    officer.apply_policy(create_policy(tables=limits))
+    contract = create_contract(escrows=None, sql="SELECT count(*) AS n FROM alliance.shared")
+    analyst.submit(contract).fetch_result(TIMEOUT_SECONDS)
+    officer.apply_policy(create_policy())
+    alliance.kill_node("bank_03", 0)
+
+    run = analyst.submit(contract | {"conditions": {"min_group_size": 5}})
+
+    alliance.restart_node("bank_03", 0)
+    rows = None
+    with suppress(RefusedError):
+        rows = run.fetch_result(TIMEOUT_SECONDS).to_pylist()
+    assert rows == [{"n": 9}]
