@@ -6,12 +6,12 @@ that repeats a row does not enlarge a group. docs/sql.md states the rules.
 
 from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass, replace
-from functools import partial
+from functools import partial, reduce
 
 from msgspec import structs
 
 from consentry.model.plan import MIN_GROUP_SIZE_PARAMETER, TableSchema
-from consentry.planner.column_origins import is_correlation_key
+from consentry.planner.column_origins import is_correlation_key, trace_origin
 from consentry.planner.expressions import (
     NOT_DISTINCT,
     UNKNOWN_TYPE_PREFIX,
@@ -330,6 +330,13 @@ def _measure_extension(relation: Extend, child: Measured, rules: SizeRules) -> M
                 for index in [i for i in sorted(indexes) if sources[i].is_table_row]:
                     indexes ^= {index, len(sources)}
                     sources.append(sources[index].map_expressions(restrict))
+                if call.children[CallClause.FILTER].children:  # It may test a subquery
+                    sources += (
+                        replace(source.map_expressions(restrict), is_window_input=True)
+                        for source in child.sources
+                        if source.is_filter_only
+                        and not (source.is_scalar or source.is_window_input)
+                    )
             partition = call.children[CallClause.PARTITION].children
             for index in sorted(child.find_sources(call.children[CallClause.ARGUMENTS])):
                 if size := sources[index].size:
@@ -416,15 +423,18 @@ def _list_frame_rows(
     has_literal_offsets = all(strip_casts(item).kind == "constant" for item in frame.children)
     is_inclusive = has_literal_offsets and not is_one_sided and "EXCLUDE" not in frame.name
     condition = _find_call_condition(call)
-    if is_inclusive and not condition:
-        return []
     inputs = _list_inputs(call.children[CallClause.ARGUMENTS], child, rules)
+    if is_inclusive and not condition:
+        inputs = list(filter(_has_mixed_rows, inputs))
     # `_measure_extension` has already restricted the ungrouped rows to a window condition.
     if is_inclusive and _find_window_condition(call):
-        inputs = [source for source in inputs if source.size]
+        inputs = [source for source in inputs if source.size or _has_mixed_rows(source)]
 
-    def select_item(item: Expression) -> Expression:
+    def select_item(item: Expression, has_mixed_rows: bool) -> Expression:
         selected = _select_frame_item(call, outputs, item)
+        if is_inclusive and has_mixed_rows:  # A row that does not count shows those that do
+            own_item = restrict_value(item, condition) if condition else item
+            return create_generated(item.type, "coalesce({}, {})", own_item, selected)
         if is_inclusive and condition:
             template = "CASE WHEN {} THEN {} ELSE {} END"
             return create_generated(item.type, template, condition, item, selected)
@@ -436,12 +446,20 @@ def _list_frame_rows(
             _aggregate_frame(call, outputs, DISTINCT_COUNT_TEMPLATE, SIZE_TYPE, item)
             for item in source.ids
         ]
-        selected = source.map_expressions(select_item)
+        selected = source.map_expressions(
+            partial(select_item, has_mixed_rows=_has_mixed_rows(source))
+        )
         if is_inclusive and selected.frame_size:  # The argument is itself a window call's result
             sizes.append(selected.frame_size)
         size = _combine_sizes("greatest", sizes) if sizes else None
         sources.append(replace(selected, frame_size=size, counts_own_row=is_inclusive))
     return sources
+
+
+def _has_mixed_rows(source: Source) -> bool:
+    """Return whether `source` may unite rows that count with another owner's rows that do not."""
+    owners = {table.owner for table in source.tables}
+    return source.presence is not None and (None in owners or len(owners) > 1)
 
 
 def _aggregate_frame(
@@ -590,14 +608,18 @@ def _measure_subquery(
         keyed = list_keyed_operands(original, list_scan_keys, scalars)
     if keyed is None:
         return _join_scalars(join, [results[item] for item in scalars], rules)
-    ambiguous_scans = _list_ambiguous_scans(original, results[original.inputs[0]], keyed, rules)
 
-    def list_unmatched_keys(scan: Scan) -> Sequence[Expression]:
-        if scan.table.subject and scan in ambiguous_scans:
-            return [scan.columns[scan.names.index(scan.table.subject)]]
-        return list_scan_keys(scan)
+    def list_unmatched_ids(
+        ambiguous_scans: Collection[Scan], key_names: Collection[str] = ()
+    ) -> tuple[Expression, ...]:
+        def list_unmatched_keys(scan: Scan) -> Sequence[Expression]:
+            if scan.table.subject and scan in ambiguous_scans:
+                names = (scan.table.subject, *key_names)
+                return [scan.columns[i] for i, name in enumerate(scan.names) if name in names]
+            return list_scan_keys(scan)
 
-    unmatched_ids = list_keyed_operands(original, list_unmatched_keys, scalars) or ()
+        return list_keyed_operands(original, list_unmatched_keys, scalars) or ()
+
     relation: Relation = join
     matches: list[Source] = []
     operands, keys = _split_equalities(join)
@@ -607,6 +629,21 @@ def _measure_subquery(
         # One subject may have many keyed values.
         relation, matches = _join_residual_matches(join, subjects)
     is_unmatched = create_generated("BOOLEAN", "{} IS NULL", relation.columns[-1])
+    outer_sources = _find_outer_sources(original, results[original.inputs[0]], keyed, rules)
+    subject_ids = list_unmatched_ids(outer_sources)
+    unmatched_ids = list_unmatched_ids([scan for scan, items in outer_sources.items() if not items])
+    if unmatched_ids != subject_ids:
+        tests = _list_presence_tests(outer_sources)
+        matches = [_require_subjects(source, is_unmatched, tests) for source in matches]
+        key_names = _list_origin_names(original.inputs[0], unmatched_ids)
+        if not set(unmatched_ids).issubset(list_unmatched_ids(outer_sources, key_names)):
+            relation, sizes = _join_key_sizes(relation, join, unmatched_ids, outer_sources)
+            # Under another column name, a key of several subjects is a third party's, like a payee.
+            tests += (create_generated("BOOLEAN", "coalesce({}, 0) <= 1", size) for size in sizes)
+        unmatched_ids = tuple(
+            item if item in subject_ids else reduce(restrict_value, tests, item)
+            for item in unmatched_ids
+        )
     compared_size = None
     # Few tested values suffice if the groups that they are compared with are large.
     if all(source.size for source in subjects):
@@ -629,29 +666,78 @@ def _measure_subquery(
     return relation, [*sources, values]
 
 
-def _list_ambiguous_scans(
+def _find_outer_sources(
     join: Join, left: Measured, keyed: Sequence[Expression], rules: SizeRules
-) -> list[Scan]:
+) -> dict[Scan, list[Source]]:
     """Return the limited scans in which one subject may have many of the unmatched `keyed` values.
 
-    Outer rows that supply those values and have the same subject column count those subjects.
+    Each maps to the sources of `left` that supply those values and have the same subject column.
     """
-    sources = [left.sources[index] for index in left.find_sources(*keyed)]
+    sources = [left.sources[index] for index in sorted(left.find_sources(*keyed))]
 
-    def has_outer_subject(inner: TableSchema) -> bool:
+    def has_same_subject(source: Source, inner: TableSchema) -> bool:
         return any(
             table.subject == inner.subject
             and (rules.is_limited(source) or table.owner == inner.owner)
-            for source in sources
             for table in source.tables
         )
 
-    return [
-        scan
+    return {
+        scan: [source for source in sources if source.ids and has_same_subject(source, scan.table)]
         for scan in list_selective_scans(join)
         if (scan.table.owner, scan.table.table) in rules.limited_tables
-        and not has_outer_subject(scan.table)
+    }
+
+
+def _list_presence_tests(outer_sources: Mapping[Scan, list[Source]]) -> list[Expression]:
+    """Test that an outer row counts, since a requester can invent subjects for another's keys."""
+    return [
+        create_generated("BOOLEAN", "{} IS NOT NULL", source.presence)
+        for scan, sources in outer_sources.items()
+        for source in sources
+        if source.presence
+        and any(table.owner is None or table.owner != scan.table.owner for table in source.tables)
     ]
+
+
+def _require_subjects(
+    source: Source, is_unmatched: Expression, presence_tests: Iterable[Expression]
+) -> Source:
+    """Give `source` a size in each group with an unmatched row that fails a presence test."""
+    presence, is_absent = source.presence, _test_absence(source, is_unmatched)
+    for test in presence_tests:
+        template = "CASE WHEN {} AND NOT ({}) THEN 1 ELSE {} END"
+        presence = presence and create_generated(presence.type, template, is_absent, test, presence)
+    return replace(source, presence=presence)
+
+
+def _test_absence(source: Source, is_unmatched: Expression) -> Expression:
+    """Return the condition that a row matches no row of the subquery's `source`."""
+    marker = source.row_marker
+    return create_generated("BOOLEAN", "{} IS NULL", marker) if marker else is_unmatched
+
+
+def _list_origin_names(relation: Relation, expressions: Iterable[Expression]) -> list[str]:
+    """Return the names of the table columns that `relation` forwards to `expressions`."""
+    return [
+        origin.names[origin_index]
+        for index in get_column_indexes(*expressions)
+        for origin, origin_index in trace_origin(relation, index)
+        if isinstance(origin, Scan)
+    ]
+
+
+def _join_key_sizes(
+    relation: Relation,
+    join: Join,
+    keys: tuple[Expression, ...],
+    outer_sources: Mapping[Scan, list[Source]],
+) -> tuple[Relation, list[Expression]]:
+    """Append to `relation` the sizes of `outer_sources` per `keys` in the left input of `join`."""
+    sources = list(dict.fromkeys(source for items in outer_sources.values() for source in items))
+    equalities = [_test_identity(key, key) for key in keys]
+    relation, groups = _join_matches(relation, join.inputs[0], equalities, keys, sources)
+    return relation, [group.size for group in groups if group.size]
 
 
 def _list_scalar_aggregates(root: Relation) -> list[Relation]:
@@ -689,8 +775,7 @@ def _count_matches(
     """Identify a row by a subject of `source` that it matches, or else by its `keyed` values."""
     ids = tuple(create_generated("VARCHAR", "CAST({} AS VARCHAR)", item) for item in source.ids)
     if keyed:
-        marker = source.row_marker
-        is_absent = create_generated("BOOLEAN", "{} IS NULL", marker) if marker else is_unmatched
+        is_absent = _test_absence(source, is_unmatched)
         template = "CASE WHEN {} THEN CAST(hash({}) AS VARCHAR) ELSE {} END"
         values = create_list_clause("", keyed)
         ids = tuple(create_generated("VARCHAR", template, is_absent, values, item) for item in ids)
@@ -723,7 +808,7 @@ def _split_equalities(join: Join) -> tuple[tuple[Expression, ...], tuple[Express
 
 
 def _join_matches(
-    join: Join,
+    join: Relation,
     rows: Relation,
     equalities: Sequence[Expression],
     keys: tuple[Expression, ...],

@@ -578,12 +578,13 @@ OUTER_SUBJECT_FAILURE = pytest.mark.xfail(
     "sql",
     [
         f"SELECT sum(account) FILTER ({IS_TARGET}) FROM {PAYMENTS}",
-        pytest.param(
-            f"SELECT max(cell) FROM (SELECT sum(account) FILTER ({IS_TARGET}) OVER () AS cell "
-            f"FROM {PAYMENTS})",
-            marks=OUTER_SUBJECT_FAILURE,
-        ),
-        pytest.param(
+        f"SELECT max(cell) FROM (SELECT sum(account) FILTER ({IS_TARGET}) OVER () AS cell "
+        f"FROM {PAYMENTS})",
+        f"SELECT sum(account) FROM (SELECT account // 2 AS account FROM {PAYMENTS}) "
+        f"WHERE {IS_NOT_OTHER}",
+        f"SELECT sum(account) FROM {PAYMENTS} p ANTI JOIN {ACCOUNTS} a "
+        "ON id = account // 2 AND a.customer <> 7 + 0 * p.customer",
+        pytest.param(  # Each account has one payer
             f"SELECT sum(account) FROM {PAYMENTS} WHERE {IS_NOT_OTHER}", marks=OUTER_SUBJECT_FAILURE
         ),
     ],
@@ -593,17 +594,72 @@ def test_payments_of_many_subjects_to_one_subject_are_refused(payers, sql):
     assert run_query(payers, sql, False, **options) == "small"
 
 
-@OUTER_SUBJECT_FAILURE
-def test_subjects_of_the_requester_do_not_count_for_unmatched_keys(payers):
-    sql = f"SELECT count(*) FROM bank_01.payments WHERE {IS_NOT_OTHER}"
+@pytest.mark.parametrize("key", ["account", "account // 2"])
+@pytest.mark.parametrize("table", [PAYMENTS, "alliance.payments"])
+def test_unmatched_keys_of_the_same_column_are_delivered(payers, table, key):
+    subquery = f"SELECT {key} FROM {table} WHERE customer = 7"
+    sql = f"SELECT count(*) FROM {table} WHERE {key} NOT IN ({subquery})"
+    rows = run_query(payers, sql, False, other_subjects={"payments": "customer"})
+    assert rows == list_rows(payers.pooled, sql)
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT count(*) FROM bank_02.payments WHERE account // 2 {}",
+        "SELECT _owner, count(*) FROM alliance.payments WHERE account {} GROUP BY 1",
+    ],
+)
+@pytest.mark.parametrize(
+    "condition",
+    [
+        f"IN (SELECT id FROM {ACCOUNTS} WHERE customer <> 7)",
+        pytest.param(
+            f"NOT IN (SELECT id FROM {ACCOUNTS} WHERE customer = 7)", marks=OUTER_SUBJECT_FAILURE
+        ),
+    ],
+)
+def test_keys_of_many_third_party_subjects_are_delivered(payers, condition, template):
+    sql = template.format(condition)
+    options = {"subject": "customer", "other_subjects": {"payments": "customer"}}
+    assert run_query(payers, sql, False, **options) == list_rows(payers.pooled, sql)
+
+
+@pytest.mark.parametrize("call_count", [1, 4])
+@pytest.mark.parametrize("test", [f"NOT {IS_TARGET}", f"NOT {IS_NOT_OTHER}"])
+def test_window_filter_that_selects_many_subjects_is_delivered(payers, test, call_count):
+    calls = (f"sum(account + {index}) FILTER ({test}) OVER ()" for index in range(call_count))
+    sql = f"SELECT max(cell) FROM (SELECT {' + '.join(calls)} AS cell FROM {PAYMENTS})"
+    options = {"subject": "customer", "other_subjects": {"payments": "customer"}}
+    assert run_query(payers, sql, False, **options) == list_rows(payers.pooled, sql)
+
+
+@pytest.mark.parametrize(
+    ("outer_owner", "inner_owner", "operator", "is_large"),
+    [
+        ("bank_01", "bank_02", "<>", False),
+        (None, "bank_02", "<>", False),
+        (None, None, "<>", False),
+        ("bank_01", "bank_01", "=", True),
+    ],
+)
+def test_subjects_of_the_requester_count_only_for_its_own_unmatched_keys(
+    payers, outer_owner, inner_owner, operator, is_large
+):
+    condition = "true" if outer_owner else "_owner = 'bank_01'"
+    sql = (
+        f"SELECT count(*) FROM {outer_owner or 'alliance'}.payments WHERE {condition} "
+        f"AND account NOT IN (SELECT id FROM {inner_owner or 'alliance'}.accounts "
+        f"WHERE customer {operator} 7)"
+    )
     request = payers.create_request(sql, subjects={"accounts": "customer", "payments": "customer"})
-    guard = GroupGuard((("bank_01", "payments"), ("bank_02", "accounts")), ("bank_01",), False)
+    guard = GroupGuard(((outer_owner, "payments"), (inner_owner, "accounts")), ("bank_01",), False)
     payers.stage(plan := create_plan(replace(request, group_guard=guard)))
     checks = (
         list_rows(payers.escrow, check_sql, {MIN_GROUP_SIZE_PARAMETER: SIZE_MIN})
         for check_sql in plan.queries[0].group_checks
     )
-    assert min(size for ((size, _, _),) in checks if size is not None) < SIZE_MIN
+    assert all(size >= SIZE_MIN for ((size, _, _),) in checks if size is not None) == is_large
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no sample has enough matches")

@@ -272,13 +272,41 @@ def test_window_call_over_large_groups_is_delivered(banks, template, call):
     assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a receiving row counts for itself")
-def test_window_value_that_only_rows_of_the_requester_receive_is_refused(banks):
-    sql = (
-        "SELECT cell, count(*) FROM (SELECT kind, max(value) OVER () AS cell FROM ("
-        "SELECT 0 AS kind, balance AS value FROM bank_02.accounts WHERE id = 7 UNION ALL "
-        "SELECT 1, amount FROM bank_01.payments)) WHERE kind = 1 GROUP BY 1"
-    )
+UNITED_ROWS = (
+    "(SELECT 0 AS kind, balance AS value FROM bank_02.accounts WHERE {} UNION ALL "
+    "SELECT 1, amount FROM bank_01.payments)"
+)
+ALLIANCE_ROWS = (
+    "(SELECT (_owner = 'bank_01')::INT AS kind, balance AS value FROM alliance.accounts "
+    "WHERE _owner = 'bank_01' OR {})"
+)
+REQUESTER_CELLS = "SELECT sum(cell) FROM (SELECT kind, {} AS cell FROM {}) WHERE kind = 1"
+
+
+@pytest.mark.parametrize("rows", [UNITED_ROWS, ALLIANCE_ROWS])
+@pytest.mark.parametrize(("condition", "is_large"), [("id = 7", False), ("id <> 7", True)])
+@pytest.mark.parametrize(
+    "call",
+    [
+        "max(value) OVER ()",
+        "max(value + 1) OVER ()",
+        "count(value) OVER ()",
+        "sum(value) FILTER (value > 0) OVER ()",
+        "sum(value) OVER (ORDER BY kind)",
+    ],
+)
+def test_window_value_in_rows_of_the_requester_has_the_size_of_its_frame(
+    banks, call, condition, is_large, rows
+):
+    sql = REQUESTER_CELLS.format(call, rows.format(condition))
+    expected = list_rows(banks.pooled, sql) if is_large else "small"
+    assert run_query(banks, sql, is_strict=False) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only arguments have a frame size")
+@pytest.mark.parametrize("call", ["count(*) OVER ()", "rank() OVER (ORDER BY value)"])
+def test_window_call_without_arguments_in_rows_of_the_requester_is_refused(banks, call):
+    sql = REQUESTER_CELLS.format(call, UNITED_ROWS.format("id = 7"))
     assert run_query(banks, sql, is_strict=False) == "small"
 
 
