@@ -6,5 +6,6 @@
 - **Fix:** Temporary macros with the member's time shadow DuckDB's clock functions. An explicit `system.now()` still names the
   original.
 - **Cost:** 5 ms per task, measured once.
-- **Test:** `tests/simulation/tables/test_wrong_clocks.py::test_deletion_uses_the_member_time_and_not_the_system_clock`
+- **Test:** `tests/simulation/tables/test_wrong_clocks.py::test_deletion_uses_the_member_time_and_not_the_system_clock`.
+  Its case `system.now()` is an expected failure.
 - **Failed attempts:** None.

@@ -12,6 +12,8 @@
 - **Still open:** No correction is made if no member answers within an hour, if the node stops first, or for a drop or deletion.
   `tests/simulation/tables/test_wrong_clocks.py::test_replacement_under_a_clock_that_is_behind_keeps_the_replaced_parts` (expected
   failure) has no other member. Its ledger equals that of a member with a right clock that was down for 40 days.
+  A drop and a deletion are the expected failures of
+  `tests/simulation/tables/test_removal_times.py::test_change_under_a_clock_that_is_behind_retains_the_removed_parts`.
 - **Failed attempts:** None. Rejected: counting from the first sweep that sees the replacement keeps data for 31 more days after an
   outage, and a sweep under the wrong clock would record the wrong time too. Dating it by the latest record would suspend retention
   after a clock that was far ahead.

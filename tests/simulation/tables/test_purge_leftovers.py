@@ -1,10 +1,11 @@
 """Neither a failed upload nor a part of two tables keeps purged rows on a disk."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 
-from consentry.model.errors import UnavailableError
+from consentry.model.errors import NotFoundError, UnavailableError
 from consentry.model.tables import DeletionRequest, LoadRequest
 from consentry.tables.records import PART_PREFIX
 from tests.simulation.tables.test_late_changes import ADMIN, NAME
@@ -54,6 +55,23 @@ def test_part_of_two_tables_is_deleted_once_both_are_purged(simulate):
         await purge_all_rows(machine, "staging")
         assert await machine.read_values() == [1, 2]
         await purge_all_rows(machine, NAME)
+        assert not machine.list_files()
+
+    simulate(run_scenario, node_count=1)
+
+
+NEEDS_TABLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a purge needs a table")
+
+
+@pytest.mark.parametrize("has_later_load", [True, pytest.param(False, marks=NEEDS_TABLE)])
+def test_purge_deletes_the_parts_of_a_failed_first_load(simulate, has_later_load):
+    async def run_scenario(machines):
+        (machine,) = machines
+        await machine.upload({"id": [1]})
+        if has_later_load:
+            await machine.load({"id": [2]})
+        with suppress(NotFoundError):
+            await purge_all_rows(machine, NAME)
         assert not machine.list_files()
 
     simulate(run_scenario, node_count=1)

@@ -56,3 +56,19 @@ def test_expression_chooses_the_instant_of_a_repeated_local_time():
 def test_invalid_expression_or_value_is_explained(expression, options, expected_message):
     with pytest.raises(InvalidRequestError, match=expected_message):
         convert(EXPORT, derive={"x": expression}, columns=["x"], **options)
+
+
+LACKS_ZONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="read as a local time")
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "timezone('UTC', epoch_ms(ms))",
+        pytest.param("epoch_ms(ms)", marks=LACKS_ZONE),
+        pytest.param("make_timestamp(ms * 1000)", marks=LACKS_ZONE),
+    ],
+)
+def test_time_zone_does_not_shift_an_epoch_time(expression):
+    actual = convert(b"ms\n1768478400000\n", derive={"t": expression}, time_zone="Europe/Berlin")
+    assert actual["t"] == ("TIMESTAMP WITH TIME ZONE", ["2026-01-15 12:00:00+00"])

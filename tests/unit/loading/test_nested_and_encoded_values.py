@@ -1,6 +1,7 @@
 """Values within lists, categories and indexes are loaded exactly, or refused."""
 
 import json
+from contextlib import suppress
 
 import duckdb
 import numpy as np
@@ -132,3 +133,18 @@ def test_lossless_export_of_a_relation_is_loaded():
 def test_repeated_result_names_get_a_suffix_in_polars():
     frame = convert_to_polars(pa.table([[1], [2], [3]], names=["id", "id", "id_2"]))
     assert frame.to_dicts() == [{"id": 1, "id_3": 2, "id_2": 3}]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the time is normalized to UTC")
+@pytest.mark.parametrize(
+    ("value_sql", "expected_text"),
+    [
+        ("TIMETZ '24:00:00+00'", "24:00:00+00"),
+        ("union_value(a := TIMETZ '10:00:00+02')", "10:00:00+02"),
+    ],
+)
+def test_lossless_export_of_a_zoned_time_is_loaded_exactly_or_refused(value_sql, expected_text):
+    config = {"arrow_lossless_conversion": True}
+    with duckdb.connect(config=config) as connection, suppress(InvalidRequestError):
+        _, (text,) = convert(connection.sql(f"SELECT {value_sql} AS v"))["v"]
+        assert expected_text in text

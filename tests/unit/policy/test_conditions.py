@@ -497,3 +497,8 @@ def test_calls_on_other_columns_do_not_affect_a_listed_value(condition, value, e
 def test_listed_value_as_a_label_is_approved_beside_a_call_on_another_column():
     sql = "SELECT $value AS label FROM t WHERE length(memo) > 3"
     assert evaluate_template(sql, "inactive") == "approve"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an alias may reach every cast")
+def test_list_as_a_label_is_approved_beside_a_cast_of_another_column():
+    assert evaluate_template("SELECT $value AS label, id::TEXT FROM t", ["inactive"]) == "approve"

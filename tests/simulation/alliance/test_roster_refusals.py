@@ -1,0 +1,58 @@
+"""Refusals that a fetch misses while its own member's roster lacks a participant."""
+
+import asyncio
+from dataclasses import replace
+
+import pytest
+
+from consentry.model.errors import RefusedError
+from tests.simulation.alliance.scenarios import SCOPE, start_workload
+from tests.simulation.alliance.test_coverage import get_machine, open_fetch, remove_members
+from tests.simulation.alliance.test_roster_changes import OWNER, add_member
+from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, REQUESTER
+from tests.simulation.runner import run_simulation
+
+LACKS_REFUSAL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no permit request")
+
+
+@pytest.mark.parametrize("is_escrow_removed", [False, pytest.param(True, marks=LACKS_REFUSAL)])
+def test_fetch_under_a_stricter_policy_prevents_a_later_delivery(is_escrow_removed):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            officer, gateway = workload.officers[OWNER], get_machine(workload, REQUESTER)
+            analyst = await workload.run_analysis(workload.create_draft(), 0)
+            if is_escrow_removed:
+                await remove_members(gateway, ESCROW)
+            await officer.apply_policy(replace(INITIAL_POLICY, purposes=()))
+            await asyncio.gather(open_fetch(workload, analyst), return_exceptions=True)
+            await officer.apply_policy(INITIAL_POLICY)
+            await add_member(gateway, ESCROW)
+            return await analyst.fetch_result(REQUESTER)
+
+    assert not run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize(
+    "members",
+    [
+        (ESCROW,),
+        pytest.param((REQUESTER,), marks=LACKS_REFUSAL),
+        pytest.param((REQUESTER, ESCROW), marks=LACKS_REFUSAL),
+    ],
+    ids="+".join,
+)
+def test_fetch_of_a_revoked_result_is_refused_after_the_removal_of_its_owner(members):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            analyst = await workload.run_analysis(workload.create_draft(), 0)
+            await workload.officers[OWNER].revoke(SCOPE)
+            for member in members:
+                await remove_members(get_machine(workload, member), OWNER)
+            for _ in range(3):
+                await asyncio.sleep(30)
+                fetch = open_fetch(workload, analyst)
+                (outcome,) = await asyncio.gather(fetch, return_exceptions=True)
+            return outcome
+
+    outcome = run_simulation(run_scenario())
+    assert isinstance(outcome, RefusedError), outcome
