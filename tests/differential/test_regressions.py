@@ -152,3 +152,14 @@ def test_query_that_duckdb_can_answer_wrongly_is_refused(worker, expected_reason
     outcome = worker.check(Case(0, Statement(sql, sql, {})))
     assert outcome.verdict == "refused"
     assert expected_reason in outcome.reason
+
+
+@pytest.mark.parametrize("items", ["[]", "NULL", "[1, 2]"])
+def test_saved_step_beside_a_constant_list_matches_the_pooled_database(worker, items):
+    sql = (
+        "WITH step AS (SELECT booked, max(amount) FROM alliance.facts_0 GROUP BY booked) "
+        f"SELECT count(*) FROM step WHERE 8 > ALL ({items}::INTEGER[])"
+    )
+    statement = Statement(sql, sql, {})
+    outcome = worker.check(Case(0, statement, label="step", later=statement))
+    assert (outcome.verdict, outcome.reason) == ("compared", "")

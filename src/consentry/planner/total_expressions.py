@@ -163,7 +163,8 @@ def _is_valid_constant(expression: Expression) -> bool:
     if any(part.kind == "parameter" for part in iter_subexpressions(expression)):
         return expression.kind == "parameter"
     try:
-        evaluate_expression(f"hash({format_expression(expression, str)})", {})
+        rows_sql = f"SELECT hash({format_expression(expression, str)}) AS value"
+        evaluate_expression(f"max(value) FROM ({rows_sql})", {})  # `unnest` can return no row
     except (SqlError, UnsupportedError):
         return False
     return True
