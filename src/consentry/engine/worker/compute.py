@@ -3,7 +3,7 @@
 import contextlib
 import io
 import mmap
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from itertools import chain
 from pathlib import Path
 
@@ -172,9 +172,9 @@ def _get_result_query(request: ComputeRequest) -> Query:
 
 @contextlib.contextmanager
 def open_job_session(
-    request: ComputeRequest, values: Mapping[str, object] = {}
+    request: ComputeRequest, statements: Iterable[str], values: Mapping[str, object] = {}
 ) -> Iterator[Session]:
-    """Yield a session without relations. `values` are bound besides the contract's parameters."""
+    """Yield an empty session for `statements`. `values` are bound besides the parameters."""
     parameters = database.get_parameter_values(request.parameters) | {
         MIN_GROUP_SIZE_PARAMETER: request.conditions.min_group_size or 1,
         MIN_RESULT_GROUP_SIZE_PARAMETER: request.conditions.min_result_group_size,
@@ -183,6 +183,8 @@ def open_job_session(
     }
     thread_count = _choose_thread_count(_estimate_row_count(request), request.memory_bytes)
     thread_count = min(thread_count, request.thread_count_max or thread_count)
+    if any("POSITIONAL JOIN" in sql for sql in statements):
+        thread_count = 1  # Several threads interleave the branches of a union on its left side
     with open_session(parameters, thread_count, request.memory_bytes) as session:
         yield session
     # After a failure the node kills this worker and deletes the directory.
@@ -197,11 +199,13 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]
     # out-of-memory error hashes the working table instead, and scans the other in each iteration.
     has_recursion = any(RECURSION_PREFIX in query.sql for query in request.plan.queries)
     optimizers = "build_side_probe_side" if has_recursion and request.thread_count_max == 1 else ""
+    statements = [query.sql for query in request.plan.queries]
+    statements += [step.sql for step in request.plan.steps]
     with (
         verify_inputs_afterwards(request),
         database.disable_optimizers(optimizers),
         database.disable_optimizers(EAGER_REWRITES if request.avoids_eager_rewrites else ""),
-        open_job_session(request) as session,
+        open_job_session(request, statements) as session,
     ):
         session.copies_sources = any(query.has_join_cycle for query in request.plan.queries)
         for reused_step in request.plan.reused_steps:
