@@ -25,6 +25,7 @@ SIZE_TYPE = "BIGINT"
 SOURCE_COUNT_MAX = 32  # A chain of self-joins doubles the count at each level
 WINDOW_INPUT_COUNT_MAX = 256  # So does a chain of window calls
 
+_SUBQUERY_SIZE_COUNT_MAX = 128  # Each aggregate with a FILTER adds the sizes of every subquery
 _PAIRING_COUNT_MAX = 16
 
 ALWAYS_PRESENT = create_integer(1, "INTEGER")
@@ -108,9 +109,13 @@ class Measured:
 
     @property
     def has_too_many_sources(self) -> bool:
-        input_count = sum(source.is_window_input for source in self.sources)
-        other_count = len(self.sources) - input_count
-        return other_count > SOURCE_COUNT_MAX or input_count > WINDOW_INPUT_COUNT_MAX
+        others = [source for source in self.sources if not source.is_window_input]
+        subquery_count = sum(s.is_filter_only and s.size is not None for s in others)
+        return (
+            len(self.sources) - len(others) > WINDOW_INPUT_COUNT_MAX
+            or subquery_count > _SUBQUERY_SIZE_COUNT_MAX
+            or len(others) - subquery_count > SOURCE_COUNT_MAX
+        )
 
     def find_sources(self, *expressions: Expression) -> frozenset[int]:
         return frozenset().union(*(self.feeds[i] for i in get_column_indexes(*expressions)))

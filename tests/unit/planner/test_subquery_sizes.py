@@ -687,3 +687,51 @@ def test_each_hop_of_a_semi_join_with_an_inequality_is_counted(payers, join, con
     )
     expected = list_rows(payers.pooled, sql) if is_large else "small"
     assert run_query(payers, sql, False, subject="customer") == expected
+
+
+@pytest.mark.parametrize(("last_bound", "is_large"), [(12, True), (40, False)])
+def test_each_of_many_filtered_calls_needs_the_subquery_size(banks, last_bound, is_large):
+    calls = ", ".join(f"sum(amount) FILTER (account > {i})" for i in (*range(24), last_bound))
+    sql = f"SELECT {calls} FROM bank_02.payments WHERE account IN (SELECT id FROM {ACCOUNTS})"
+    expected = list_rows(banks.pooled, sql) if is_large else "small"
+    assert run_query(banks, sql, is_strict=False) == expected
+
+
+@pytest.mark.parametrize("call_count", [9, 12, 24])
+def test_many_filtered_calls_over_a_subquery_are_delivered(banks, call_count):
+    calls = ", ".join(f"sum(balance) FILTER (id > {index})" for index in range(call_count))
+    sql = f"SELECT {calls} FROM {ACCOUNTS} WHERE id IN (SELECT id FROM {ACCOUNTS} WHERE fee = 0)"
+    assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
+
+
+OTHER_SUBQUERY_FAILURE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="each FILTER needs the size of every subquery"
+)
+
+
+@pytest.mark.parametrize(
+    "regions",
+    [["north"], ["south"], pytest.param(["north", "south"], marks=OTHER_SUBQUERY_FAILURE)],
+)
+def test_filter_does_not_need_the_subquery_size_of_another_call(banks, regions):
+    calls = ", ".join(
+        f"count(*) FILTER (account IN (SELECT id FROM {ACCOUNTS} WHERE region = '{region}'))"
+        for region in regions
+    )
+    sql = f"SELECT {calls} FROM bank_02.payments"
+    assert run_query(banks, sql, False, subject="name") == list_rows(banks.pooled, sql)
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT _owner, count(*) FROM alliance.accounts WHERE {} GROUP BY 1",
+        pytest.param(
+            "SELECT _owner, count(*) FILTER ({}) FROM alliance.accounts GROUP BY 1",
+            marks=OUTER_SUBJECT_FAILURE,
+        ),
+    ],
+)
+def test_count_of_matches_per_owner_is_delivered(banks, template):
+    sql = template.format("id IN (SELECT id FROM alliance.accounts WHERE region = 'north')")
+    assert run_query(banks, sql, False, subject="name") == list_rows(banks.pooled, sql)
