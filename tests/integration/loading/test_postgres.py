@@ -372,3 +372,16 @@ def test_json_with_a_random_value_is_loaded(inexact_uri):
         query = "SELECT to_jsonb(gen_random_uuid()) AS v FROM generate_series(1, 99)"
         columns = convert(PostgresSource(inexact_uri, query=query))
     assert list(columns) == ["v"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the checksum hashes each token")
+def test_checksum_of_stored_json_is_not_computed_per_token(inexact_uri, monkeypatch):
+    statements, execute = [], postgresql.Cursor.execute
+
+    def record_statement(cursor, sql, *args, **kwargs):
+        statements.append(sql)
+        return execute(cursor, sql, *args, **kwargs)
+
+    monkeypatch.setattr(postgresql.Cursor, "execute", record_statement)
+    convert(PostgresSource(inexact_uri, query="SELECT '[1, 2]'::jsonb AS v"))
+    assert not any("string_to_array" in sql for sql in statements)

@@ -351,3 +351,20 @@ def test_frame_does_not_enlarge_a_group_without_a_subject(banks, rows, template,
 def test_large_group_over_a_tested_or_united_window_aggregate_is_delivered(banks, template):
     sql = template.format(f"(SELECT *, sum(balance) OVER () AS total FROM {SUBJECT_GROUPS[0]})")
     assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="journal/bugs/unlimited_union_branch_enlarges_group.md",
+)
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT max(value) FROM {}",
+        "SELECT cell, count(*) FROM (SELECT max(value) OVER () AS cell FROM {}) GROUP BY 1",
+    ],
+)
+def test_maximum_of_one_subject_and_an_unlimited_table_is_refused(banks, template):
+    rows = UNITED_ROWS.format("id = 7").replace("bank_01.payments", "bank_02.payments")
+    assert run_query(banks, template.format(rows), is_strict=False) == "small"

@@ -126,3 +126,50 @@ def test_hash_covers_the_columns_that_a_star_reads_from_an_alliance_table(uses, 
     reviewed = create_contract(sql=sql, uses={"id": ("output",)})
     changed = create_contract(sql=sql, uses={"id": ("output",), "amount": uses})
     assert list_actions(get_template_hash(reviewed), changed) == [expected_action] * 2
+
+
+UNHASHED_TYPE_FAILURE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the hash omits types of unnamed columns and fields"
+)
+
+
+@pytest.mark.parametrize(
+    ("branch", "type_template"),
+    [
+        ("SELECT r.number FROM bank_03.requests r", "{}"),
+        pytest.param("SELECT * FROM bank_03.requests", "{}", marks=UNHASHED_TYPE_FAILURE),
+        pytest.param("SELECT r.x FROM bank_03.requests r(x)", "{}", marks=UNHASHED_TYPE_FAILURE),
+        pytest.param(
+            "SELECT r.number.x FROM bank_03.requests r", "STRUCT(x {})", marks=UNHASHED_TYPE_FAILURE
+        ),
+    ],
+)
+def test_hash_covers_the_type_of_a_united_column(branch, type_template):
+    rows = f"(SELECT a.balance FROM bank_02.accounts a UNION ALL {branch})"
+    contract = create_variant(f"SELECT u.balance // 100 FROM {rows} u")
+
+    def replace_requests_type(type_name):
+        *others, requests = contract.computation.tables
+        columns = (Column("number", type_template.format(type_name)),)
+        tables = (*others, replace(requests, columns=columns))
+        return replace(contract, computation=replace(contract.computation, tables=tables))
+
+    reviewed, changed = map(replace_requests_type, ("BIGINT", "DOUBLE"))
+    assert list_actions(get_template_hash(reviewed), changed) == ["review", "review"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hash sorts the columns")
+def test_hash_covers_the_order_of_columns_that_are_read_by_index():
+    sql = "SELECT x FROM alliance.transactions t(x, y) WHERE y IS NOT NULL"
+
+    def create_ordered_contract(first_name, second_name):
+        contract = create_contract(
+            sql=sql, uses={first_name: ("output",), second_name: ("filter",)}
+        )
+        columns = (Column(first_name, "BIGINT"), Column(second_name, "BIGINT"))
+        tables = (TableSchema(None, "transactions", columns),)
+        return replace(contract, computation=replace(contract.computation, tables=tables))
+
+    template_hash = get_template_hash(create_ordered_contract("id", "amount"))
+    changed = create_ordered_contract("amount", "id")
+    assert list_actions(template_hash, changed) == ["review", "review"]
