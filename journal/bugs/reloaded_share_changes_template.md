@@ -14,3 +14,4 @@
   `tests/unit/policy/test_template_columns.py`, and `tests/simulation/alliance/test_template_columns.py` with a mutation
 - **Failed attempts:** Rejected without building it: a review whenever the united type differs from the owner's. That
   would end the templates of every alliance with mixed types.
+  This fix was incomplete, and [hashing all columns](unhashed_type_changes_template.md) replaced it.

@@ -53,11 +53,6 @@ def is_widening(source_type: str, target_type: str) -> bool:
     return unite_types((source_type, target_type)) == target_type
 
 
-def strip_type_width(type_name: str) -> str:
-    """Return `type_name` without a DECIMAL's precision, or "" for an integer of any width."""
-    return "" if type_name in _INTEGER_RANGES else _DECIMAL_PATTERN.sub(r"DECIMAL(\2)", type_name)
-
-
 def list_read_columns(plan: Plan | Flows, owner: str | None, table: str) -> set[str]:
     """Return, in lower case, the columns of one `TableSchema` whose types matter to `plan`."""
     key = (owner, table)

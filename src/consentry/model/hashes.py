@@ -1,18 +1,11 @@
 """The hashes by which a policy names a query or a function."""
 
-import re
-from collections.abc import Sequence
-
-from consentry.model.column_types import strip_type_width
 from consentry.model.contract import Contract
 from consentry.model.encoding import compute_digest
-from consentry.model.plan import ColumnUsage, PlanRequest
-from consentry.model.sql import normalize_tokens, quote_identifier
+from consentry.model.plan import PlanRequest
 
 _HASH_FORMAT_VERSION = 1
 _TEXT_PREFIX_LENGTH = 32
-_UNNAMED_READ = re.compile(r" (?:natural|columns|pivot|pivot_wider) ")
-_STRUCT_EXPANSION = re.compile(r" (?:unnest|unlist|\. \*) ")  # Turns fields into columns
 
 
 def get_function_hash(contract: Contract) -> str | None:
@@ -23,13 +16,13 @@ def get_function_hash(contract: Contract) -> str | None:
 
 
 def get_template_hash(contract: Contract) -> str:
-    """Return a prefix of the text hash, then a digest that adds the columns that names can bind to.
+    """Return a prefix of the text hash, then a digest that adds all columns of the SQL's tables.
 
-    A name binds differently only if a table gains or loses a column of that name. Another type
-    can change an operator: `//` truncates only integers.
+    Even a column that the SQL does not name can change the result: its index decides a positional
+    read, and its type that of a UNION, where `//` truncates only integers.
     """
     text_hash = compute_text_hash(contract)
-    columns = _list_bindable_columns(contract.computation, contract.plan.column_usage)
+    columns = _list_columns(contract.computation)
     digest = compute_digest((text_hash, columns))
     return text_hash[:_TEXT_PREFIX_LENGTH] + digest[_TEXT_PREFIX_LENGTH:]
 
@@ -59,45 +52,10 @@ def compute_text_hash(contract: Contract) -> str:
     )
 
 
-def _list_bindable_columns(
-    computation: PlanRequest, column_usage: Sequence[ColumnUsage]
-) -> list[tuple[str, ...]]:
-    """Return the sorted (schema, table, column, type) of each named column.
-
-    A name does not count after `AS`, a schema, or the name or alias of another table. A column of
-    an `alliance.` table also counts if it is used without its name, as by `*`.
-    """
-    used = {(item.table, item.column) for item in column_usage if item.uses and not item.owner}
-    tokens = "".join(normalize_tokens(sql) for _, sql in computation.queries)
-    tables = {(table.owner or "alliance", table.table): table for table in computation.tables}
-    aliases = {
-        key: {key[1], *re.findall(rf" {re.escape(' . '.join(key))}(?= (?:as )?(\w+) )", tokens)}
-        for key in tables
-    }
-    qualifiers = {schema for schema, _ in tables}.union(*aliases.values())
-    has_unnamed_read = _UNNAMED_READ.search(tokens)
-    has_expansion = bool(_STRUCT_EXPANSION.search(tokens))
-    columns: list[tuple[str, ...]] = []
-    for key, table in tables.items():
-        prefixes = ["as", *(re.escape(f"{name} .") for name in sorted(qualifiers - aliases[key]))]
-        # Without its leading space, the token after a prefix matches no name.
-        names = re.sub(rf"(?<= )({'|'.join(prefixes)}) ", r"\1.", tokens)
-        columns += [
-            (
-                *key,
-                column.name.encode().lower().decode(),  # DuckDB folds only ASCII letters
-                _format_type(column.type, has_expansion),
-            )
-            for column in table.columns
-            if has_unnamed_read
-            or (not table.owner and (table.table, column.name) in used)
-            or f" {quote_identifier(column.name.lower())} " in names
-            or normalize_tokens.__wrapped__(column.name) in names  # Keeps statements in the cache
-        ]
-    return sorted(columns)
-
-
-def _format_type(type_name: str, has_expansion: bool) -> str:
-    """The fields of a STRUCT count only if `has_expansion`."""
-    is_omitted = type_name.startswith("STRUCT") and not has_expansion
-    return "" if is_omitted else strip_type_width(type_name)
+def _list_columns(computation: PlanRequest) -> list[tuple[str, str, str, str]]:
+    """Return the (schema, table, column, type) of every column, in each table's column order."""
+    return [
+        (table.owner or "alliance", table.table, column.name, column.type)
+        for table in computation.tables
+        for column in table.columns
+    ]

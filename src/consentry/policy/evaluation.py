@@ -249,7 +249,7 @@ class _Matcher:
         if template.hash not in (self._text_hash, self._get_variable(_TEMPLATE_HASH)):
             self.notes.append(
                 f"template {template.name!r} has this SQL, but another hash: a table has gained "
-                "or lost a column that the SQL can refer to, or its type has changed"
+                "or lost a column, or the types or order of its columns have changed"
             )
             return False
         parameters = {parameter.name.lower(): parameter for parameter in self._contract.parameters}

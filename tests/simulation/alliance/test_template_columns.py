@@ -25,10 +25,10 @@ SQL = (
 )
 
 
-async def submit_contract(workload):
+async def submit_contract(workload, owners):
     """Return the contract as the officer of `OWNER` sees it after the policy's evaluation."""
     analyst = Analyst(workload.world, REQUESTER)
-    await analyst.submit(replace(workload.create_draft(), sql=SQL))
+    await analyst.submit(replace(workload.create_draft(), sql=SQL, owners=owners))
     await asyncio.sleep(5)
     contract_id = analyst.status.contract_id
     return await call_service(
@@ -36,19 +36,20 @@ async def submit_contract(workload):
     )
 
 
-async def get_state_after_change(reviewed_columns, changed_columns):
+async def get_state_after_change(reviewed_columns, changed_columns, owners=OWNERS):
     async with start_workload(0) as workload:
         world = workload.world
         world.storages[OWNER].columns = ALL_COLUMNS
         world.storages[OTHER_OWNER].columns = reviewed_columns
         for member in OWNERS:  # `OTHER_OWNER` never approves, so nothing is released.
             await apply_policy(world, member, 1)
-        template = {"name": "reviewed", "hash": (await submit_contract(workload)).template_hash}
+        reviewed = await submit_contract(workload, owners)
+        template = {"name": "reviewed", "hash": reviewed.template_hash}
         await apply_policy(world, OWNER, 2, templates=[template])
         world.storages[OTHER_OWNER].columns = changed_columns
         await apply_policy(world, OTHER_OWNER, 2, host_for=[REQUESTER])
         await asyncio.sleep(CATALOG_LIFETIME_SECONDS + 1)
-        return (await submit_contract(workload)).state
+        return (await submit_contract(workload, owners)).state
 
 
 @pytest.fixture(autouse=True)
@@ -67,7 +68,7 @@ def test_template_approves_under_the_reviewed_columns():
             ALL_COLUMNS,
             Edit(
                 "model.hashes:get_template_hash",
-                "_list_bindable_columns(contract.computation, contract.plan.column_usage)",
+                "_list_columns(contract.computation)",
                 "[]",
             ),
         ),
@@ -90,5 +91,13 @@ def test_template_that_was_reviewed_with_an_incomplete_share_approves_nothing(
 def test_template_approves_nothing_after_another_owner_changes_the_united_type():
     columns = ALL_COLUMNS, (*planner.COLUMNS, Column("score", "DECIMAL(21,2)"))
     assert run_simulation(get_state_after_change(*columns)) == "pending"
-    with apply_mutation([Edit("model.hashes:_format_type", "strip_type_width(type_name)", '""')]):
+    with apply_mutation([Edit("model.hashes:_list_columns", "column.type", '""')]):
         assert run_simulation(get_state_after_change(*columns)) == "approved"
+
+
+def test_template_approves_nothing_after_the_first_owner_reorders_its_columns():
+    columns = ALL_COLUMNS, ALL_COLUMNS[::-1]
+    assert run_simulation(get_state_after_change(*columns, OWNERS[::-1])) == "pending"
+    call = "_list_columns(contract.computation)"
+    with apply_mutation([Edit("model.hashes:get_template_hash", call, f"sorted({call})")]):
+        assert run_simulation(get_state_after_change(*columns, OWNERS[::-1])) == "approved"

@@ -1,4 +1,4 @@
-"""A template hash approves its SQL only while each name can bind to the same columns."""
+"""A template hash approves its SQL only while its tables have the reviewed columns."""
 
 import pytest
 from msgspec.structs import replace
@@ -41,12 +41,6 @@ def list_actions(template_hash, contract):
     return [evaluate_contract(contract, "bank_02", policy).action for policy in policies]
 
 
-def expect_failure(*values):
-    reason = "journal/bugs/catalog_change_rebinds_template_name.md"
-    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-    return pytest.param(*values, marks=mark)
-
-
 @pytest.mark.parametrize(
     ("sql", "name"),
     [
@@ -60,9 +54,9 @@ def expect_failure(*values):
         ("SELECT (SELECT max(a.id) FROM bank_03.requests a) FROM bank_02.accounts a", "id"),
         ("FROM bank_02.accounts NATURAL JOIN bank_03.requests", "country"),
         (f"SELECT COLUMNS('bal.*') {JOIN}", "ballot"),
-        expect_failure(f"SELECT r.*, a.id, a.balance {JOIN} ORDER BY 3 LIMIT 1", "note"),
-        expect_failure(f"SELECT a.country FROM (SELECT r.*, a.country {JOIN}) a", "country"),
-        expect_failure(f"SELECT id_1 FROM (SELECT r.*, a.id, a.balance AS id {JOIN})", "id"),
+        (f"SELECT r.*, a.id, a.balance {JOIN} ORDER BY 3 LIMIT 1", "note"),
+        (f"SELECT a.country FROM (SELECT r.*, a.country {JOIN}) a", "country"),
+        (f"SELECT id_1 FROM (SELECT r.*, a.id, a.balance AS id {JOIN})", "id"),
     ],
 )
 def test_added_or_dropped_column_that_a_name_can_bind_to_goes_to_review(sql, name):
@@ -73,24 +67,24 @@ def test_added_or_dropped_column_that_a_name_can_bind_to_goes_to_review(sql, nam
 
 
 @pytest.mark.parametrize("name", ["note", "balance", "id", "total", "accounts", "se", "bal"])
-def test_added_column_that_no_name_can_bind_to_keeps_the_hash(name):
+def test_any_added_column_changes_the_hash(name):
     sql = f"SELECT sum(a.balance) AS total {JOIN} WHERE a.country = 'se' -- note"
-    assert get_template_hash(create_variant(sql, name)) == get_template_hash(create_variant(sql))
+    assert get_template_hash(create_variant(sql, name)) != get_template_hash(create_variant(sql))
 
 
-@pytest.mark.parametrize(("item", "hash_count"), [("unnest(s)", 2), ("s.*", 2), ("s.x", 1)])
-def test_hash_covers_the_fields_of_a_struct_only_if_they_become_columns(item, hash_count):
+@pytest.mark.parametrize("item", ["unnest(s)", "s.*", "s.x"])
+def test_hash_covers_the_fields_of_a_struct(item):
     sql = KEY_SQL.replace("bank_03.requests", f"(SELECT {item} FROM bank_03.requests)")
     type_names = ("STRUCT(x BIGINT)", "STRUCT(x BIGINT, id BIGINT)")
     variants = (create_variant(sql, "s", type_name=name) for name in type_names)
-    assert len(set(map(get_template_hash, variants))) == hash_count
+    assert len(set(map(get_template_hash, variants))) == 2
 
 
 def test_hashes_that_policies_store_keep_approving():
     contract = create_variant(KEY_SQL, "id")
     for stored_hash in (
         "45fc47683b33ccad7f3ba7cad18576ebce266bd34b9d2b85d5ccc92ad2beebc6",  # 0.4.0
-        "45fc47683b33ccad7f3ba7cad18576ebccd7d975c56b304ceb8e7e0b7d76b14c",  # 0.5.0
+        "45fc47683b33ccad7f3ba7cad18576ebd9141070853e74143c9253beb8cec61e",  # 0.5.0
     ):
         assert list_actions(stored_hash, contract) == ["approve", "approve"]
         assert list_actions(stored_hash, create_variant(JOIN, "id")) == ["review", "review"]
@@ -103,45 +97,42 @@ def test_added_column_goes_to_review_under_a_text_hash():
 
 
 @pytest.mark.parametrize(
-    ("reviewed_type", "changed_type", "expected_action"),
+    ("reviewed_type", "changed_type"),
     [
-        ("BIGINT", "DECIMAL(21,2)", "review"),
-        ("BIGINT", "DECIMAL(20,0)", "review"),
-        ("INTEGER", "DOUBLE", "review"),
-        ("DECIMAL(18,2)", "DECIMAL(22,6)", "review"),
-        ("BIGINT", "VARCHAR", "review"),
-        ("INTEGER", "BIGINT", "approve"),
-        ("DECIMAL(12,2)", "DECIMAL(18,2)", "approve"),
+        ("BIGINT", "DECIMAL(21,2)"),
+        ("BIGINT", "DECIMAL(20,0)"),
+        ("INTEGER", "DOUBLE"),
+        ("DECIMAL(18,2)", "DECIMAL(22,6)"),
+        ("BIGINT", "VARCHAR"),
+        ("INTEGER", "BIGINT"),  # TRY returns a product that overflowed before
+        ("DECIMAL(38,0)", "DECIMAL(18,0)"),  # A UNION no longer rounds its other branch
     ],
 )
-def test_hash_covers_a_type_but_not_its_width(reviewed_type, changed_type, expected_action):
+def test_hash_covers_the_exact_type(reviewed_type, changed_type):
     template_hash = get_template_hash(create_variant(KEY_SQL, type_name=reviewed_type))
     changed = create_variant(KEY_SQL, type_name=changed_type)
-    assert list_actions(template_hash, changed) == [expected_action] * 2
+    assert list_actions(template_hash, changed) == ["review", "review"]
 
 
-@pytest.mark.parametrize(("uses", "expected_action"), [(("output",), "review"), ((), "approve")])
-def test_hash_covers_the_columns_that_a_star_reads_from_an_alliance_table(uses, expected_action):
-    sql = "FROM alliance.transactions"
-    reviewed = create_contract(sql=sql, uses={"id": ("output",)})
-    changed = create_contract(sql=sql, uses={"id": ("output",), "amount": uses})
-    assert list_actions(get_template_hash(reviewed), changed) == [expected_action] * 2
+def test_hash_covers_the_columns_that_a_star_reads_from_an_alliance_table():
+    def create_star_contract(*names):
+        uses = dict.fromkeys(names, ("output",))
+        contract = create_contract(sql="FROM alliance.transactions", uses=uses)
+        table = TableSchema(None, "transactions", tuple(Column(name, "BIGINT") for name in names))
+        return replace(contract, computation=replace(contract.computation, tables=(table,)))
 
-
-UNHASHED_TYPE_FAILURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the hash omits types of unnamed columns and fields"
-)
+    template_hash = get_template_hash(create_star_contract("id"))
+    assert list_actions(template_hash, create_star_contract("id")) == ["approve", "approve"]
+    assert list_actions(template_hash, create_star_contract("id", "amount")) == ["review", "review"]
 
 
 @pytest.mark.parametrize(
     ("branch", "type_template"),
     [
         ("SELECT r.number FROM bank_03.requests r", "{}"),
-        pytest.param("SELECT * FROM bank_03.requests", "{}", marks=UNHASHED_TYPE_FAILURE),
-        pytest.param("SELECT r.x FROM bank_03.requests r(x)", "{}", marks=UNHASHED_TYPE_FAILURE),
-        pytest.param(
-            "SELECT r.number.x FROM bank_03.requests r", "STRUCT(x {})", marks=UNHASHED_TYPE_FAILURE
-        ),
+        ("SELECT * FROM bank_03.requests", "{}"),
+        ("SELECT r.x FROM bank_03.requests r(x)", "{}"),
+        ("SELECT r.number.x FROM bank_03.requests r", "STRUCT(x {})"),
     ],
 )
 def test_hash_covers_the_type_of_a_united_column(branch, type_template):
@@ -158,7 +149,6 @@ def test_hash_covers_the_type_of_a_united_column(branch, type_template):
     assert list_actions(get_template_hash(reviewed), changed) == ["review", "review"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hash sorts the columns")
 def test_hash_covers_the_order_of_columns_that_are_read_by_index():
     sql = "SELECT x FROM alliance.transactions t(x, y) WHERE y IS NOT NULL"
 
