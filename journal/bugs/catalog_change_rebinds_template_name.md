@@ -14,7 +14,7 @@
   name (`id_1`), or a name that is qualified with an alias that both a table and a subquery have.
 - **Cost:** `explain` prints another hash than 0.4.0 did. A new column that has an unqualified name of the SQL changes the
   hash even if no binding changes, and so does any new column under `NATURAL JOIN`, `COLUMNS` or `PIVOT`. A `reject` rule
-  with a new hash then stops matching, as it does after any edit of the SQL.
+  with a new hash then stopped matching, until [a later fix](reload_disables_hash_rule.md).
 - **Test:** `tests/unit/policy/test_template_columns.py` (an expected failure for a hash of 0.4.0),
   `tests/integration/consent/test_template_bindings.py`, and `tests/simulation/alliance/test_template_columns.py` with two mutations
 - **Failed attempts:** None built. Hashing all columns would end every template at each added column. Treating every

@@ -1,5 +1,7 @@
 """The hashes by which a policy names a query or a function."""
 
+import re
+
 from consentry.model.contract import Contract
 from consentry.model.encoding import compute_digest
 from consentry.model.plan import PlanRequest
@@ -30,6 +32,11 @@ def get_template_hash(contract: Contract) -> str:
 def has_same_text(template_hash: str, other_hash: str) -> bool:
     """Return whether two template hashes differ at most in their columns."""
     return template_hash[:_TEXT_PREFIX_LENGTH] == other_hash[:_TEXT_PREFIX_LENGTH]
+
+
+def replace_same_text_hashes(expression: str, template_hash: str) -> str:
+    """Substitute `template_hash` for each hash in `expression` that differs only in its columns."""
+    return re.sub(f"{template_hash[:_TEXT_PREFIX_LENGTH]}[0-9a-f]{{32}}", template_hash, expression)
 
 
 def compute_text_hash(contract: Contract) -> str:

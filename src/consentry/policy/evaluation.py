@@ -10,7 +10,12 @@ from msgspec.structs import replace
 
 from consentry.model.contract import Conditions, Contract
 from consentry.model.errors import RefusalReason
-from consentry.model.hashes import compute_text_hash, get_function_hash, has_same_text
+from consentry.model.hashes import (
+    compute_text_hash,
+    get_function_hash,
+    has_same_text,
+    replace_same_text_hashes,
+)
 from consentry.model.parameters import get_python_value
 from consentry.model.plan import FormRequest
 from consentry.model.views import DecisionAction
@@ -186,6 +191,11 @@ def _match_entries(
             f"{', '.join(matcher.ambiguous_names)}, so an officer must review the contract; pass "
             "a date, timestamp, number or text in the form that the rule has"
         )
+        if matcher.ambiguous_names == [_TEMPLATE_HASH]:
+            ambiguity = (
+                f"rule {entry.name!r} of {member} has a template hash of this SQL with other "
+                "columns, so an officer must review the contract; add the new hash to that rule"
+            )
     message = ambiguity or f"no rule of {member} matches, so an officer must review the contract"
     return replace(limits, action="review", message="; ".join([message, *matcher.notes]))
 
@@ -267,9 +277,24 @@ class _Matcher:
     def _evaluate_when(self, entry: Rule | Template) -> bool:
         if (expression := entry.when) is None:
             return True
-        if "template_hash" in expression:  # A text hash matches under any columns
-            expression = expression.replace(self._text_hash, self._get_variable(_TEMPLATE_HASH))
+        if "template_hash" not in expression:
+            return self._evaluate_expression(expression)
+        current_hash = self._get_variable(_TEMPLATE_HASH)
+        expression = expression.replace(self._text_hash, current_hash)  # It matches any columns
+        is_match = self._evaluate_expression(expression)
+        action = entry.action if isinstance(entry, Rule) else "approve"
+        if current_hash in expression or (is_match and action == "reject"):
+            return is_match
+        if not is_match and action == "approve" and entry.conditions == Conditions():
+            return False
+        # A schema change must not lift the restriction of an entry with an outdated hash.
+        updated = replace_same_text_hashes(expression, current_hash)
+        if updated == expression or self._evaluate_expression(updated) == is_match:
+            return is_match
+        self.ambiguous_names = [_TEMPLATE_HASH]
+        return True
 
+    def _evaluate_expression(self, expression: str) -> bool:
         def evaluate_with(parameters: dict[str, Any]) -> bool:
             return RULE_DIALECT.evaluate_expression(
                 expression,
