@@ -19,6 +19,7 @@ from consentry.model.errors import (
     ConsentryError,
     RefusalReason,
     RefusedError,
+    RevocationPendingError,
     UnavailableError,
 )
 from consentry.model.membership import RosterChange, RosterEntry, compute_member_fingerprint
@@ -29,7 +30,7 @@ from tests.simulation.alliance.test_delegation import submit_draft
 from tests.simulation.alliance.test_escrow_work import slow_computations
 from tests.simulation.alliance.test_late_requests import get_error
 from tests.simulation.alliance.test_revocation_statuses import list_revocations
-from tests.simulation.alliance.users import Analyst
+from tests.simulation.alliance.users import OFFICER, Analyst
 from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
 from tests.simulation.mutation import Edit, apply_mutation
 from tests.simulation.runner import run_simulation
@@ -382,4 +383,26 @@ def test_policy_refusal_is_final_while_the_roster_of_the_escrow_lacks_the_owner(
     run_simulation(run_scenario())
     edit = Edit("runs.refusals:check_contract_end", "preview.is_provisional", "False")
     with apply_mutation([edit]), pytest.raises(UnavailableError):
+        run_simulation(run_scenario())
+
+
+def test_hold_awaits_only_the_nodes_of_a_replaced_members_successor():
+    async def run_scenario():
+        async with start_workload(0, [OWNER, REQUESTER]) as workload:
+            world, machine = workload.world, workload.world.list_machines(OWNER)[1]
+            world.list_machines(REQUESTER)[2].crash()
+            await force_recovery(take_snapshot(world, OWNER))
+            await asyncio.sleep(60)
+            [one_node_member] = (item for item in world.members if item.name == ESCROW)
+            successor = structs.replace(one_node_member, name=REQUESTER, verify_key=bytes(32))
+            await remove_members(machine, REQUESTER)
+            with mock.patch.object(world, "members", [successor]):
+                await add_member(machine, REQUESTER)
+            await asyncio.sleep(30)
+            call = machine.services.revocations.revoke(OFFICER, SCOPE)
+            return (await machine.process.create_task(call)).state
+
+    assert run_simulation(run_scenario()) == "acknowledged"
+    edit = Edit("consent.older_attempts:OlderAttempts._close_at_member", "!= verify_key", "is None")
+    with apply_mutation([edit]), pytest.raises(RevocationPendingError, match="requester/2"):
         run_simulation(run_scenario())
