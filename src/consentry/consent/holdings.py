@@ -116,7 +116,7 @@ class Holdings:
         user.require_role("officer", "auditor")
         resources = self._resources
         request = ListHoldings(cursor, limit, owner_time=resources.environment.get_time())
-        requests = dict.fromkeys(await list_escrows(resources), request)
+        requests = dict.fromkeys(await list_escrows_for_deletion(resources), request)
         replies = await resources.poll_members(requests, _LISTING_TIMEOUT_SECONDS)
         holdings = [holding for reply in replies.values() for holding in reply]
         holdings.sort(key=lambda holding: holding.position, reverse=True)

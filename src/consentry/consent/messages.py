@@ -313,7 +313,7 @@ class ListHoldings(Request[tuple[Holding, ...]], frozen=True):
     cursor: tuple[float, str] | None
     limit: Annotated[int, Meta(ge=1, le=PAGE_SIZE_MAX)]
     snapshot_ids: tuple[str, ...] | None = None  # Only those that derive from one of these
-    owner_time: float | None = None  # A stored object is omitted only if both times expire it
+    owner_time: float | None = None  # A step or cell is omitted only if both times expire it
 
 
 class DeleteSavedSteps(Request[int], frozen=True):

@@ -187,12 +187,15 @@ class Retention:
             now = min(now, request.owner_time)
         selected_ids = None if request.snapshot_ids is None else set(request.snapshot_ids)
 
-        def is_listed(item: StoredObject) -> bool:
+        def is_selected(item: StoredObject) -> bool:
             snapshot_ids = item.snapshots.get(peer.member, {}).values()
             if selected_ids is not None and selected_ids.isdisjoint(snapshot_ids):
                 return False
             is_on_page = cursor is None or (item.expires_at, item.blob.blob_id) < cursor
-            return bool(snapshot_ids) and item.expires_at > now and is_on_page
+            return bool(snapshot_ids) and is_on_page
+
+        def is_listed(item: StoredObject) -> bool:
+            return item.expires_at > now and is_selected(item)
 
         objects: list[StoredObject] = []
         start = cursor and (cursor[0], get_result_key(cursor[1]))
@@ -201,6 +204,11 @@ class Retention:
             objects += await self._select_stored(filter(is_listed, results))
             if len(objects) >= request.limit or not page or page[-1].time <= now:
                 break
+        # `now` may be ahead. An expired result stays stored until another member confirms the time.
+        records = resources.ledger.list_open_local(RESULT_GROUP)
+        expired = (decode(record.value, StoredResult) for record in records if record.time <= now)
+        if undeleted := list(filter(is_selected, expired)):
+            objects += await self._select_stored(undeleted)
         objects += filter(is_listed, await self._list_open_objects())
         holdings = [
             Holding(

@@ -99,3 +99,18 @@ def test_revocation_obtains_the_receipt_of_a_result_that_may_have_expired(valid_
             return await list_audited_users(workload.world.list_machines(OWNER)[0], "deletion")
 
     assert run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("offset_days", [0, 5])
+def test_owner_whose_clock_is_ahead_lists_the_result_that_it_hosts(offset_days):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await workload.run_analysis(workload.create_draft(escrows=(OWNER,)), fetch_count=0)
+            (owner,) = workload.world.list_machines(OWNER)
+            owner.clock_error = offset_days * 86400.0
+            listing = owner.services.holdings.list_holdings(OFFICER, cursor=None, limit=10)
+            holdings, _ = await owner.process.create_task(listing)
+            owner.clock_error = 0.0
+            assert holdings
+
+    run_simulation(run_scenario())
