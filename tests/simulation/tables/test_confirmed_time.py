@@ -101,3 +101,26 @@ def test_replacement_under_a_right_clock_is_retained_no_longer(tmp_path, peer_of
             assert len(machine.list_files()) == expected_file_count
 
     run_with_peer(tmp_path, run_scenario)
+
+
+RETAINS_ALL_TABLES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a TimeCorrection retains every table of its version"
+)
+
+
+@pytest.mark.parametrize("peer_offset_days", [0, pytest.param(25, marks=RETAINS_ALL_TABLES)])
+def test_peer_clock_that_is_ahead_does_not_retain_another_table(tmp_path, peer_offset_days):
+    async def run_scenario(machine, peer):
+        table = await machine.load({"id": [0]}, name="customers")
+        dropped_files = set(machine.list_files())
+        await machine.load({"id": [1]})
+        await jump_clocks([peer], peer_offset_days)
+        await machine.load({"id": [2]}, "replace")
+        await asyncio.sleep(10)
+        await jump_clocks([peer], -peer_offset_days)
+        await machine.tables.drop_table(ADMIN, table.name, table.snapshot_id)
+        await jump_clocks([machine, peer], 50)
+        await machine.tables.apply_retention()
+        assert dropped_files.isdisjoint(machine.list_files())
+
+    run_with_peer(tmp_path, run_scenario)

@@ -1,0 +1,48 @@
+"""A fetch that waits for a roster entry leaves no permit that only the escrow could close."""
+
+import asyncio
+from dataclasses import replace
+
+import pytest
+
+from consentry.consent.open_permits import PERMIT_GROUP
+from consentry.consent.validity import PreviewDeliveries
+from tests.simulation.alliance.scenarios import start_workload
+from tests.simulation.alliance.test_coverage import get_machine, open_fetch, remove_members
+from tests.simulation.alliance.test_late_requests import get_error
+from tests.simulation.alliance.test_roster_changes import add_member
+from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS
+from tests.simulation.runner import run_simulation
+
+OWNER, SLOW_OWNER = OWNERS
+LEAVES_OPEN_PERMIT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="confirm_refusal is granted a permit"
+)
+
+
+def get_extra_delay(source, destination, request, is_reply):
+    if (source.member, destination.member) == (OWNER, ESCROW):
+        return 200.0  # A real escrow refuses the TLS handshake of a removed member.
+    return 20.0 * (isinstance(request, PreviewDeliveries) and destination.member == SLOW_OWNER)
+
+
+@pytest.mark.parametrize("delay_seconds", [1, pytest.param(3, marks=LEAVES_OPEN_PERMIT), 10])
+def test_policy_restoration_during_a_roster_wait_leaves_no_open_permit(delay_seconds):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            analyst = await workload.run_analysis(workload.create_draft(), 0)
+            await asyncio.sleep(10)
+            await remove_members(escrow := get_machine(workload, ESCROW), OWNER)
+            await workload.officers[OWNER].apply_policy(replace(INITIAL_POLICY, purposes=()))
+            workload.world.network.get_extra_delay = get_extra_delay
+            fetch = workload.start(get_error(asyncio.create_task(open_fetch(workload, analyst))))
+            await asyncio.sleep(delay_seconds)
+            await workload.officers[OWNER].apply_policy(INITIAL_POLICY)
+            await fetch
+            await asyncio.sleep(120)
+            permits = get_machine(workload, OWNER).ledger.list_open_local(PERMIT_GROUP)
+            workload.world.network.get_extra_delay = lambda *_: 0.0
+            await add_member(escrow, OWNER)
+            return len(permits)
+
+    assert run_simulation(run_scenario()) == 0
