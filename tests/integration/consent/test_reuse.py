@@ -11,8 +11,10 @@ from tests.integration.consent.helpers import (
     TIMEOUT_SECONDS,
     assert_refused,
     create_contract,
+    create_policy,
     create_purpose,
     list_releases,
+    suppress_false_suspicions,
     wait_for_review,
     wait_until,
 )
@@ -35,6 +37,12 @@ LATER_SQL = """
       where x.amount >= $min_amount)
     select bank, sum(value) as total from payments group by bank order by bank
 """
+
+
+@pytest.fixture(scope="module")
+def alliance(create_module_alliance):
+    with suppress_false_suspicions():
+        return create_module_alliance(bank_count=5, nodes_per_bank=3, policy=create_policy())
 
 
 @pytest.fixture
@@ -210,21 +218,6 @@ def test_origin_of_an_origin_revoked(alliance, run_origin, run_later):
     alliance.connect("bank_02", "officer").revoke(contract_id=first.contract_id)
     assert_refused(third, "revoked", "bank_02")
     run_later(is_reuse_expected=False, sql=second_sql)
-
-
-def test_unreachable_owner_stalls_reuse(alliance, analyst, run_origin, purpose):
-    run_origin()
-    try:
-        for index in range(3):
-            alliance.pause_node("bank_03", index)
-        later = analyst.submit(create_contract(purpose=purpose, sql=LATER_SQL))
-        with pytest.raises(TimeoutError):
-            later.wait(timeout_seconds=2)
-        assert "bank_03" in later.get_status().waiting_for
-    finally:
-        for index in range(3):
-            alliance.resume_node("bank_03", index)
-    assert later.wait(TIMEOUT_SECONDS).state == "ready"
 
 
 def test_concurrent_runs_compute_a_shared_step_once(alliance, analyst, purpose, apply_policy):

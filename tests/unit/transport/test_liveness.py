@@ -70,6 +70,15 @@ async def test_paused_peer_gets_one_ping_and_is_cleared_by_its_answer():
 
 
 @run_async
+async def test_silent_peer_is_not_suspected_within_30_milliseconds():
+    with Pinger() as peer:
+        peer.is_paused = True
+        start_time = time.monotonic()
+        await peer.detector.wait_until_silent()
+        assert time.monotonic() - start_time >= 0.03  # CPU contention only lengthens the wait.
+
+
+@run_async
 async def test_first_ping_is_delayed_under_load_but_not_by_later_watches():
     with Pinger() as peer:
         peer.is_paused = True
