@@ -2,6 +2,8 @@ import asyncio
 import socket
 import time
 from collections import Counter
+from contextlib import suppress
+from unittest import mock
 
 from consentry.model.identity import NodeId
 from consentry.runtime import liveness
@@ -123,6 +125,14 @@ async def test_call_member_avoids_a_paused_node_and_a_stopped_one_until_they_ret
         await wait_until(lambda: client.rank_nodes("bank") == order)
 
 
+async def trigger_suspicion(detector):
+    """Only a new watch with little slack times out between two heartbeats. Loop lag adds slack."""
+    with mock.patch.object(detector, "_get_scaled_slack", return_value=liveness.MIN_SLACK_SECONDS):
+        while True:
+            with suppress(TimeoutError):
+                return await asyncio.wait_for(detector.wait_until_silent(), 1)
+
+
 @run_async
 async def test_long_request_is_not_repeated_while_pings_are_lost(tmp_path, monkeypatch):
     """A bulk transfer saturates the link into the serving node."""
@@ -137,7 +147,7 @@ async def test_long_request_is_not_repeated_while_pings_are_lost(tmp_path, monke
         await asyncio.sleep(2)
         monkeypatch.setattr(client._links[node].detector, "_send_ping", lambda: None)
         # A new watch, as of a short call, still raises an alarm.
-        await client.wait_until_silent(node)
+        await trigger_suspicion(client._links[node].detector)
         await asyncio.sleep(3)
         assert network.blocked_count == 1
         network.unblocked.set_result(None)
