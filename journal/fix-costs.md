@@ -1,7 +1,7 @@
 # What the fixes after 0.4.0 cost
 
 `c92bfba` and the fixed code ran alternately, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores.
-The fixed code is `fdc43cd` for the wave, and `912c4d5` for the loads. Nothing was tuned.
+The fixed code is `5a16e80` for the wave, and `912c4d5` for the loads. Nothing was tuned.
 Later fixes are not measured. Each file in [bugs/](bugs/) states the cost of its own fix.
 
 ```sh
@@ -14,13 +14,13 @@ results of each wave equalled pooled DuckDB. The load times are those of each ru
 
 | | `c92bfba` | Fixed |
 |---|---|---|
-| Wave, duration | 37.0, 19.8, 18.4 s | 24.4, 23.1, 22.8 s |
-| Wave, CPU time of the nodes | 900, 551, 523 s | 682, 642, 648 s |
-| Wave, slowest of 2 or 3 revocations | 0.42, 0.24, 0.47 s | 1.26, 0.20, 0.28 s |
+| Wave, duration | 27.8, 19.2, 17.9 s | 25.0, 20.5, 22.2 s |
+| Wave, CPU time of the nodes | 782, 533, 505 s | 659, 566, 628 s |
+| Wave, slowest of 2 to 4 revocations | 0.51, 0.66, 0.11 s | 0.82, 0.84, 0.42 s |
 | 1,000,000 rows from Parquet | 0.62, 0.66, 0.74 s | 0.63, 0.61, 0.58 s |
 | 1,000,000 rows from CSV | 2.2, 2.0, 2.7 s | 4.1, 4.1, 4.0 s |
 
-The host was busy during the first wave of each. In the other two, the fixed code takes 17% and 24% longer.
+The host was busy during the first wave of `c92bfba`. In the other two pairs, the fixed code takes 7% and 24% longer.
 A CSV load takes about twice as long, because
 Python validates and counts every row. Tables of this size do not show what the checksums and the disabled optimizers cost
 in large joins, which is not measured.
