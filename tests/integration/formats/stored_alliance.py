@@ -6,11 +6,13 @@ The file contains the keys and tokens of that alliance, which exists only in thi
 
 import os
 import shutil
+import ssl
 import subprocess
 import sys
 import tarfile
 import tempfile
 import time
+from contextlib import contextmanager
 from pathlib import Path
 from unittest import mock
 
@@ -23,6 +25,7 @@ from tests.integration.formats.stored_member import BANK, CONTRACT, PAYMENTS
 
 # The `faketime` command fails if a killed process with the same id has left its semaphore.
 FAKETIME_LIBRARY = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
+X509_V_FLAG_NO_CHECK_TIME = 0x200000
 HELD_BANK = "bank_02"
 SAVING_CONTRACT = {**CONTRACT, "escrows": [BANK], "valid_for": "7d"}
 RETAINING_CONTRACT = {
@@ -79,21 +82,62 @@ def has_archived(node):
     return "deleted archived rows" in Path(node.data_directory, "node.log").read_text()
 
 
+def create_backdated_alliance(directory, options):
+    with shift_node_clocks(-45 * 86400):  # The certificates must be valid on that day too.
+        code = f"from {LocalAlliance.__module__} import LocalAlliance as A; "
+        subprocess.check_call(
+            [sys.executable, "-c", f"{code}A.create({directory!r}, **{options!r})"]
+        )
+
+
+def archive_history(alliance):
+    """Restart a backdated alliance at the real time, and wait until its first bank has archived."""
+    alliance.stop()
+    alliance.start()
+    wait_until(lambda: all(map(has_archived, alliance.nodes[:3])), 120, lambda: "archiving")
+
+
+def pack_alliance(alliance, path):
+    alliance.close_clients()
+    for node in alliance.nodes:
+        alliance.kill_node(node.member, node.index)
+    with tarfile.open(path, "w:xz") as archive:
+        archive.add(
+            alliance.directory, ".", filter=lambda e: None if e.name.endswith(".log") else e
+        )
+
+
+@contextmanager
+def start_packed_alliance(path, directory):
+    """Extract `path` into `directory`, and start its nodes at an hour after it was written."""
+    with tarfile.open(path) as archive:
+        archive.extractall(directory)
+        written_at = max(entry.mtime for entry in archive)
+    load_verify_locations = ssl.SSLContext.load_verify_locations
+
+    def load_without_expiry(context, *arguments, **options):
+        # This process has the real time, at which the stored certificates may have expired.
+        context.verify_flags |= X509_V_FLAG_NO_CHECK_TIME
+        load_verify_locations(context, *arguments, **options)
+
+    with (
+        mock.patch.object(ssl.SSLContext, "load_verify_locations", load_without_expiry),
+        LocalAlliance(directory) as alliance,
+    ):
+        with shift_node_clocks(written_at + 3600 - time.time()):
+            alliance.start()
+        yield alliance
+
+
 def write_alliance(path):
     with tempfile.TemporaryDirectory() as directory, LocalAlliance(directory) as alliance:
-        with shift_node_clocks(-45 * 86400):  # The certificates must be valid on that day too.
-            code = f"from {LocalAlliance.__module__} import LocalAlliance as A; "
-            subprocess.check_call(
-                [sys.executable, "-c", f"{code}A.create({directory!r}, **{OPTIONS!r})"]
-            )
+        create_backdated_alliance(directory, OPTIONS)
         for table in ("payments", "fees"):
             alliance.connect(BANK, "admin").load_table(table, PAYMENTS, idempotency_key=table)
         contract = {**SAVING_CONTRACT, "title": "Archived", "reuse": None}
         alliance.connect(BANK).submit(contract, idempotency_key="archived").fetch_result(60)
         alliance.connect(BANK, "officer").revoke(purpose="research", in_advance=True)
-        alliance.stop()
-        alliance.start()
-        wait_until(lambda: all(map(has_archived, alliance.nodes[:3])), 120, lambda: "archiving")
+        archive_history(alliance)
 
         restore_member(alliance, BANK)
         alliance.connect(BANK, "officer").end_hold()
@@ -102,11 +146,7 @@ def write_alliance(path):
         officer = alliance.connect(BANK, "officer")
         wait_until(lambda: len({h.kind for h in officer.list_holdings()}) == 3, 60, lambda: "cells")
         restore_member(alliance, HELD_BANK)
-        alliance.close_clients()
-        for node in alliance.nodes:
-            alliance.kill_node(node.member, node.index)
-        with tarfile.open(path, "w:xz") as archive:
-            archive.add(directory, ".", filter=lambda e: None if e.name.endswith(".log") else e)
+        pack_alliance(alliance, path)
 
 
 if __name__ == "__main__":

@@ -1,49 +1,27 @@
 """Starts the alliance that release 0.4.0 wrote, with its clocks at an hour after that."""
 
-import ssl
-import tarfile
-import time
 from pathlib import Path
-from unittest import mock
 
 import pytest
 
 import consentry
-from consentry.devtools.alliance import LocalAlliance
 from tests.integration.consent.helpers import wait_until
 from tests.integration.formats.stored_alliance import (
     FAKETIME_LIBRARY,
     HELD_BANK,
     RETAINING_CONTRACT,
     SAVING_CONTRACT,
-    shift_node_clocks,
+    start_packed_alliance,
 )
 from tests.integration.formats.stored_member import BANK, PAYMENTS
 
 pytestmark = pytest.mark.skipif(not FAKETIME_LIBRARY, reason="faketime is not installed")
 
-X509_V_FLAG_NO_CHECK_TIME = 0x200000
-
 
 @pytest.fixture(scope="module")
 def stored_alliance(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("alliance")
-    with tarfile.open(Path(__file__).with_name("0.4.0.tar.xz")) as archive:
-        archive.extractall(directory)
-        written_at = max(entry.mtime for entry in archive)
-    load_verify_locations = ssl.SSLContext.load_verify_locations
-
-    def load_without_expiry(context, *arguments, **options):
-        # This process has the real time, at which the stored certificates may have expired.
-        context.verify_flags |= X509_V_FLAG_NO_CHECK_TIME
-        load_verify_locations(context, *arguments, **options)
-
-    with (
-        mock.patch.object(ssl.SSLContext, "load_verify_locations", load_without_expiry),
-        LocalAlliance(directory) as alliance,
-    ):
-        with shift_node_clocks(written_at + 3600 - time.time()):
-            alliance.start()
+    path = Path(__file__).with_name("0.4.0.tar.xz")
+    with start_packed_alliance(path, tmp_path_factory.mktemp("alliance")) as alliance:
         yield alliance
 
 
