@@ -19,7 +19,6 @@ from consentry.ledger.archive.files import DIRECTORY_NAME, ArchiveDirectory, Arc
 from consentry.ledger.checksums import (
     delete_corrupt_rows,
     delete_dangling_open_rows,
-    has_column_checksums,
     verify_database,
 )
 from consentry.ledger.rebuilding import repair_index, salvage_records
@@ -139,7 +138,7 @@ class FileDatabase:
             delete_dangling_open_rows(self._writer)
             self._writer.execute("PRAGMA shrink_memory")
             self.connection = stack.enter_context(closing(_connect(path, _READER_CACHE_KIB, 128)))
-            self._log_paths = [Path(f"{path}-redo{index}") for index in range(FILE_COUNT)]
+            self._log_paths = _list_log_paths(path)
             self._descriptors = []
             for log_path in self._log_paths:
                 self._descriptors.append(os.open(log_path, os.O_RDWR | os.O_CREAT, 0o600))
@@ -258,6 +257,10 @@ class FileDatabase:
         self._sync_seconds += (time.monotonic() - started_at - self._sync_seconds) / 4
 
 
+def _list_log_paths(path: Path) -> list[Path]:
+    return [Path(f"{path}-redo{index}") for index in range(FILE_COUNT)]
+
+
 def _prepare_database(
     connection: sqlite3.Connection, path: Path, node_count: int, rebuilds_if_corrupt: bool
 ) -> str | None:
@@ -270,8 +273,8 @@ def _prepare_database(
         if repair_index(connection, node_count, temporary_path):
             _logger.warning("rebuilt a corrupt index of %s without loss; check the disk", path)
             defect = None
-        elif rebuilds_if_corrupt and has_column_checksums(connection):
-            salvage_records(connection, node_count, temporary_path)
+        elif rebuilds_if_corrupt:
+            salvage_records(connection, node_count, temporary_path, _list_log_paths(path))
             defect = str(error)
         else:
             raise

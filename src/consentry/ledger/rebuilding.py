@@ -9,16 +9,16 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 
 from consentry.ledger.checksums import (
-    HEADER_COLUMNS,
     describe_corruption,
     has_column_checksums,
     is_intact_row,
-    migrate_checksum,
     store_state_checksum,
     verify_state_checksum,
     verify_structure,
 )
 from consentry.ledger.locators import compute_locator
+from consentry.ledger.readable_rows import iter_all_rows, iter_intact_rows, read_until_error
+from consentry.ledger.redo_log import RedoLog, list_first_frame_ids
 from consentry.ledger.schema import (
     INDEX_COPY_PREFIX,
     OPEN_RECORDS_INDEX,
@@ -49,16 +49,18 @@ def repair_index(connection: sqlite3.Connection, node_count: int, temporary_path
             return False
         with _replace_database(connection, node_count, temporary_path) as target:
             _copy_state(connection, target)
-            _copy_intact_records(connection, target)
+            _copy_records(iter_all_rows(connection), target)
     except sqlite3.DatabaseError:
         return False
     return True
 
 
-def salvage_records(connection: sqlite3.Connection, node_count: int, temporary_path: Path) -> None:
+def salvage_records(
+    connection: sqlite3.Connection, node_count: int, temporary_path: Path, log_paths: list[Path]
+) -> None:
     """Rebuild the database. It may lose records and votes, so it must count as restored.
 
-    Raises `sqlite3.DatabaseError` if the records, or the list of the open ones, are unreadable.
+    Raises `sqlite3.DatabaseError` if the schema or the list of open records is unreadable.
     """
     with _replace_database(connection, node_count, temporary_path) as target:
         target.execute("SAVEPOINT blank_state")
@@ -66,14 +68,14 @@ def salvage_records(connection: sqlite3.Connection, node_count: int, temporary_p
             _copy_state(connection, target)
         except sqlite3.DatabaseError:
             target.execute("ROLLBACK TO blank_state")
-            _copy_state_without_votes(connection, target)
-        _copy_intact_records(connection, target)
+            _copy_state_without_votes(connection, target, log_paths)
+        _copy_records(iter_intact_rows(connection, Path(f"{temporary_path}-source")), target)
 
 
 def _has_all_records(connection: sqlite3.Connection) -> bool:
     """Return whether each row is intact, and all indexes but one confirm that none is missing."""
     sequences = set()
-    for row in _iter_rows(connection):
+    for row in iter_all_rows(connection):
         if not is_intact_row(row) or row[0] in sequences:
             return False
         sequences.add(row[0])
@@ -83,33 +85,16 @@ def _has_all_records(connection: sqlite3.Connection) -> bool:
         statement = f"SELECT {columns} FROM records {{}} WHERE {condition}"
         expected = set(connection.execute(statement.format("NOT INDEXED")))
         for index_name in ({name} - {"records"}) | ({INDEX_COPY_PREFIX + name} & names):
-            entries = _read_until_error(connection, statement.format(f"INDEXED BY {index_name}"))
+            entries = read_until_error(connection, statement.format(f"INDEXED BY {index_name}"))
             listed_sequences.update(entry[0] for entry in entries)
             corrupt_count += len(entries) != len(expected) or set(entries) != expected
     for clause in _OPEN_RECORDS_CLAUSES:
-        entries = _read_until_error(connection, f"SELECT sequence FROM open_records {clause}")
+        entries = read_until_error(connection, f"SELECT sequence FROM open_records {clause}")
         listed_sequences.update(entry[0] for entry in entries)
     if not listed_sequences <= sequences:
         return False  # Such an entry may be the only evidence of a lost row.
     # Without checksums, a defect that no index accounts for may be in `subject`.
     return corrupt_count == 1 or (corrupt_count == 0 and has_column_checksums(connection))
-
-
-def _read_until_error(connection: sqlite3.Connection, statement: str) -> list[Row]:
-    rows: list[Row] = []
-    with suppress(sqlite3.DatabaseError):
-        rows.extend(connection.execute(statement))
-    return rows
-
-
-def _iter_rows(connection: sqlite3.Connection) -> Iterator[Row]:
-    """Yield `HEADER_COLUMNS` and the value of each record, as schema version 5 stores them."""
-    is_migrated = has_column_checksums(connection)
-    statement = f"SELECT locator, {HEADER_COLUMNS}, value FROM records NOT INDEXED"
-    for locator, *row in connection.execute(statement):
-        if not is_migrated and tuple(map(type, row[1:7])) == (str, int, float, str, str, str):
-            row[2] = migrate_checksum(locator, *row)
-        yield tuple(row)
 
 
 @contextmanager
@@ -129,9 +114,8 @@ def _replace_database(
         temporary_path.unlink(missing_ok=True)
 
 
-def _copy_intact_records(source: sqlite3.Connection, target: sqlite3.Connection) -> None:
-    rows = ((*row, compute_locator(row[1])) for row in _iter_rows(source) if is_intact_row(row))
-    _replace_rows(target, Table.RECORDS, rows)
+def _copy_records(rows: Iterable[Row], target: sqlite3.Connection) -> None:
+    _replace_rows(target, Table.RECORDS, ((*row, compute_locator(row[1])) for row in rows))
 
 
 def _copy_state(source: sqlite3.Connection, target: sqlite3.Connection) -> None:
@@ -157,14 +141,31 @@ def _copy_state(source: sqlite3.Connection, target: sqlite3.Connection) -> None:
         verify_state_checksum(target)
 
 
-def _copy_state_without_votes(source: sqlite3.Connection, target: sqlite3.Connection) -> None:
+def _copy_state_without_votes(
+    source: sqlite3.Connection, target: sqlite3.Connection, log_paths: list[Path]
+) -> None:
     """Leave the votes, boots and cursors of `target` blank, as they are on an empty disk."""
-    rows, copy = (_read_rows(source, Table.OPEN_RECORDS, item) for item in _OPEN_RECORDS_CLAUSES)
-    if rows != copy:
+    copies = []
+    for index_clause in _OPEN_RECORDS_CLAUSES:
+        with suppress(sqlite3.OperationalError):  # Before schema version 5, there is one copy.
+            copies.append(_read_rows(source, Table.OPEN_RECORDS, index_clause))
+    if not copies or copies[0] != copies[-1]:
         raise sqlite3.DatabaseError(describe_corruption("open_records differs from its copy"))
-    _replace_rows(target, Table.OPEN_RECORDS, rows)
-    _copy_frame_id(source, target)
+    _replace_rows(target, Table.OPEN_RECORDS, copies[0])
+    try:
+        _copy_frame_id(source, target)
+    except sqlite3.DatabaseError:
+        _recover_frame_id(target, [path.read_bytes() for path in log_paths])
     store_state_checksum(target)
+
+
+def _recover_frame_id(target: sqlite3.Connection, log_files: list[bytes]) -> None:
+    """Start the replay at the earliest frame that leads to the latest. A replay is idempotent."""
+    for frame_id in list_first_frame_ids(log_files):
+        target.execute("UPDATE redo_log SET frame_id = ?", (frame_id,))
+        log = RedoLog(target, log_files)
+        if not any(map(log.has_later_frame, log_files)):
+            return
 
 
 def _copy_frame_id(source: sqlite3.Connection, target: sqlite3.Connection) -> None:

@@ -48,6 +48,15 @@ def encode_frame(frame_id: int, changes: list[Change]) -> tuple[bytes, int]:
     return frame, _get_next_frame_id(frame_id, checksum)
 
 
+def list_first_frame_ids(files: Sequence[bytes]) -> list[int]:
+    """Return the id of each file's first frame, the earlier one first."""
+    headers = (_HEADER.unpack_from(data) for data in files if len(data) >= _HEADER.size)
+    frame_ids = [frame_id for frame_id, size, _ in headers if size]
+    if frame_ids and (frame_ids[-1] - frame_ids[0]) % FRAME_ID_LIMIT > FRAME_ID_LIMIT // 2:
+        frame_ids.reverse()
+    return frame_ids
+
+
 def _get_next_frame_id(frame_id: int, checksum: int) -> int:
     return (frame_id + checksum + 1) % FRAME_ID_LIMIT
 

@@ -10,6 +10,7 @@ from consentry.ledger.interface import Record
 from consentry.ledger.schema import TABLE_LAYOUTS, Table
 from consentry.model.errors import UnavailableError
 from tests.unit.ledger.test_corruption import flip_bit, list_offsets
+from tests.unit.ledger.test_database import copy_files, store_record
 from tests.unit.ledger.test_only_replica import (
     CELL_COUNT_OFFSET,
     QUERIES,
@@ -17,6 +18,8 @@ from tests.unit.ledger.test_only_replica import (
     run_with_store,
     write_records,
 )
+
+INTERIOR_TABLE_PAGE_TYPE = 5
 
 
 @pytest.fixture
@@ -83,7 +86,10 @@ def test_migration_computes_no_checksum_over_a_corrupt_indexed_column(path):
         connection.execute("UPDATE redo_log SET checksum = NULL")
     path.write_bytes(path.read_bytes().replace(b"permitsaudits", b"permitsauditz"))
     with pytest.raises(UnavailableError, match="missing from index"):
-        open_database(path, 1, rebuilds_if_corrupt=True)
+        open_database(path, 1)
+    with closing(open_database(path, 1, rebuilds_if_corrupt=True)) as database:
+        assert "missing from index" in database.corruption
+        assert database.connection.execute("SELECT * FROM records").fetchall() == []
 
 
 def corrupt_root_page(path, name, header_offset):
@@ -130,7 +136,6 @@ def test_only_replica_starts_with_a_corrupt_index(path):
     assert find_open_error(path, rebuilds_if_corrupt=False) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rebuild reads every table page")
 def test_ledger_with_an_unreadable_table_page_is_rebuilt(path):
     async def write_more_records(store):
         store.store_records([Record(f"other/{index}", bytes(1000), 2.0) for index in range(20)])
@@ -213,8 +218,57 @@ def test_start_does_not_take_a_corrupt_column_for_a_corrupt_index(path, version,
     assert "is corrupt" in str(find_open_error(path, rebuilds_if_corrupt=False))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="schema 4 has no column checksums")
 def test_schema_4_ledger_with_a_corrupt_indexed_column_is_rebuilt(path):
     downgrade_schema(path, 4)
     path.write_bytes(path.read_bytes().replace(b"auditscontracts", b"auditscontractz"))
     assert find_open_error(path, rebuilds_if_corrupt=True) is None
+
+
+@pytest.mark.parametrize("columns", [b"auditzcontracts", b"auditscontractz"])
+def test_rebuild_of_schema_4_omits_only_the_record_with_a_corrupt_column(path, columns):
+    downgrade_schema(path, 4)
+    with closing(sqlite3.connect(path)) as connection:
+        connection.execute("VACUUM")  # Leaves one copy of each row
+    path.write_bytes(path.read_bytes().replace(b"auditscontracts", columns, 1))
+    records = list_rebuilt_records(path)
+    assert len(records) == len(RECORDS) - 1
+    assert all(record in RECORDS for record in records)
+
+
+def test_zeroed_page_loses_only_the_records_on_it(path):
+    records = [
+        Record(f"other/{index}", b"<%d>" % index * (3000 if index == 25 else 200), 2.0)
+        for index in range(10, 40)
+    ]
+
+    async def write_more_records(store):
+        store.store_records(records)
+
+    run_with_store(path, write_more_records)
+    files = {item: item.read_bytes() for item in path.parent.glob("ledger.db*")}
+    data = files[path]
+    for start in range(4096, len(data), 4096):  # The first page holds the schema.
+        for file_path, contents in files.items():
+            file_path.write_bytes(contents)
+        page = data[start : start + 4096]
+        path.write_bytes(data[:start] + bytes(4096) + data[start + 4096 :])
+        with closing(open_database(path, 1, rebuilds_if_corrupt=True)) as database:
+            values = dict(database.connection.execute("SELECT key, value FROM records"))
+        lost_records = [record for record in records if values.get(record.key) != record.value]
+        assert all(record.value[:4] in page for record in lost_records)
+        assert len(lost_records) <= (0 if page[0] == INTERIOR_TABLE_PAGE_TYPE else 5)
+        assert database.corruption or not lost_records
+
+
+def test_rebuild_replays_the_redo_log_without_its_stored_frame_id(path, tmp_path):
+    async def write_and_copy(store):
+        await store_record(store, "only/in/log")
+        return copy_files(path, tmp_path / "crashed")
+
+    copy_path = run_with_store(path, write_and_copy)
+    corrupt_root_page(copy_path, "redo_log", 0)
+    with closing(open_database(copy_path, 1, rebuilds_if_corrupt=True)) as database:
+        assert database.corruption
+        database.set_initialized(False)
+        keys = {key for (key,) in database.connection.execute("SELECT key FROM records")}
+    assert keys == {"only/in/log", *(record.key for record in RECORDS)}
