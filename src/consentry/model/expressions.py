@@ -46,6 +46,15 @@ def parse_expression(connection: duckdb.DuckDBPyConnection, parameter: str, sql:
     return {name.lower() for name in (*names, *filter(None, map(_get_receiver_name, nodes)))}
 
 
+def list_function_paths(connection: duckdb.DuckDBPyConnection, sql: str) -> list[list[str]]:
+    """Return the lower-case qualifiers and name of each function in the expression `sql`."""
+    return [
+        [name.lower() for name in node["qualified_name"]["path"]]
+        for node in _iter_nodes(_parse_selection(connection, sql))
+        if node.get("class") == "FUNCTION"
+    ]
+
+
 def list_parsed_names(connection: duckdb.DuckDBPyConnection, sql: str) -> set[str]:
     """Return the lower-case names that the expression `sql` casts to a type other than text."""
     return {

@@ -18,6 +18,7 @@ from consentry.model.errors import InvalidContractError, InvalidRequestError, Un
 from consentry.model.expressions import (
     describe_error,
     format_expression,
+    list_function_paths,
     parse_expression,
     parse_type,
 )
@@ -67,6 +68,7 @@ def check_condition(columns: tuple[Column, ...], condition: str) -> None:
     with _connect_confined() as connection:
         try:
             parse_expression(connection, "where", condition)
+            _check_clock_functions(connection, condition)
             connection.execute(f"CREATE TABLE nulls AS SELECT {nulls}")
             connection.sql(f"FROM nulls WHERE {expression}")  # Refuses an aggregate
             result = connection.sql(f"SELECT {expression} FROM nulls")
@@ -174,6 +176,17 @@ def _connect_confined() -> duckdb.DuckDBPyConnection:
         "SET enable_external_access = false; SET lock_configuration = true"
     )
     return connection
+
+
+def _check_clock_functions(connection: duckdb.DuckDBPyConnection, condition: str) -> None:
+    """Refuse the calls that read the system clock despite `_override_clock_functions`."""
+    for *qualifiers, name in list_function_paths(connection, condition):
+        is_overridden = name in _CLOCK_FUNCTION_TYPES or name == "age"
+        if name == "uuidv7" or (is_overridden and qualifiers[:1] == ["system"]):
+            raise InvalidRequestError(
+                f"where calls {'.'.join([*qualifiers, name])}(), which reads one node's clock. "
+                "Call now() or current_date without a prefix to read the member's time"
+            )
 
 
 def _override_clock_functions(connection: duckdb.DuckDBPyConnection, member_time: float) -> None:

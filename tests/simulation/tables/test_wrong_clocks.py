@@ -153,12 +153,9 @@ def test_purge_under_a_clock_that_is_ahead_covers_uploads_with_earlier_columns(s
         "transaction_timestamp()",
         "ago(INTERVAL 0 DAY)",
         "DATE '1970-01-01' + age(TIMESTAMP '1970-01-01')",
-        pytest.param(
-            "system.now()",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="it skips the macro"
-            ),
-        ),
+        "main.now()",
+        "system.ago(INTERVAL 0 DAY)",
+        "system.pg_catalog.pg_conf_load_time()",
     ],
 )
 def test_deletion_uses_the_member_time_and_not_the_system_clock(simulate, expression):
