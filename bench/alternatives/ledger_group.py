@@ -26,10 +26,12 @@ from consentry.transport.tls import TlsIdentity
 
 
 class AppendPermit(Request[bool], frozen=True):
+    tag = "AppendPermit"
     key: str
 
 
 class CountPermits(Request[int], frozen=True):
+    tag = "CountPermits"
     keys: Sequence[str]
 
 

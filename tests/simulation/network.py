@@ -242,7 +242,7 @@ class SimulatedTransport:
             return
         respond = partial(self._respond, connection, request, future)
         try:
-            decoded = self.dispatcher.decode_request(type(request).__name__, payload)
+            decoded = self.dispatcher.decode_request(request.tag, payload)
         except ConsentryError as error:
             respond(error)
         else:
@@ -250,9 +250,9 @@ class SimulatedTransport:
 
     def _respond(self, connection, request, future, outcome):
         network, caller = self._network, connection.caller
-        if network.loop.is_tracing and not type(request).__name__.startswith("Ledger"):
+        if network.loop.is_tracing and not request.tag.startswith("Ledger"):
             text = repr(outcome)[:100] if isinstance(outcome, Exception) else type(outcome).__name__
-            network.loop.trace(caller.node, "->", self.node, type(request).__name__, text)
+            network.loop.trace(caller.node, "->", self.node, request.tag, text)
         is_error = isinstance(outcome, ConsentryError)
         payload = outcome.to_info() if is_error else encode_message(outcome)
         receive = partial(caller._receive, connection, request, future, payload)

@@ -34,7 +34,7 @@ from consentry.model.records import (
     ReleaseRecord,
     get_sequence_key,
 )
-from consentry.model.signing import Signed, verify_signature
+from consentry.model.signing import DocumentT, Signed, verify_signature
 
 ValueT = TypeVar("ValueT", bound=Struct)
 # With the names of those who approved for the exporter, and the snapshots that it permitted
@@ -200,7 +200,9 @@ def _verify_integrity(
     return header, seal.last_hash, revocation_times
 
 
-def _verify_document(signed: Signed, document_type: type[ValueT], signers: _Signers) -> ValueT:
+def _verify_document(
+    signed: Signed, document_type: type[DocumentT], signers: _Signers
+) -> DocumentT:
     *other_rosters, roster = signers.get(signed.member) or [Roster([])]
     for other_roster in other_rosters:
         with suppress(PermissionDeniedError):
@@ -396,7 +398,7 @@ class _ReleaseVerifier:
             raise InvalidExportError(f"the record {key} is missing")
         return msgspec.json.decode(self._evidence[key], type=value_type)
 
-    def _open_document(self, signed: Signed, document_type: type[ValueT]) -> ValueT:
+    def _open_document(self, signed: Signed, document_type: type[DocumentT]) -> DocumentT:
         if signed.member in self._signers:
             return _verify_document(signed, document_type, self._signers)
         self.unverified_members.add(signed.member)

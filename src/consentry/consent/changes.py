@@ -31,6 +31,7 @@ class Changes(Struct, frozen=True):
 class ListChanges(Request[Changes], frozen=True):
     """Requester to approver. `epoch` and `count` are from that node's previous reply."""
 
+    tag = "ListChanges"
     epoch: str = ""
     count: int = 0
 

@@ -12,6 +12,7 @@ from consentry.transport.interface import Peer, Request
 class ReportDeletion(Request[None], frozen=True):
     """Escrow to approver, after a step has expired, was evicted or was lost."""
 
+    tag = "ReportDeletion"
     receipt: Signed
 
 

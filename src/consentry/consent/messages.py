@@ -34,18 +34,25 @@ _AttemptIds = Annotated[tuple[_AttemptId, ...], Meta(max_length=ATTEMPT_COUNT_MA
 class GetCatalog(Request[Catalog], frozen=True):
     """Also subscribes the caller to `InvalidateCatalog`, for `CATALOG_LIFETIME_SECONDS`."""
 
+    tag = "GetCatalog"
+
 
 class PrestartTemplate(Request[None], frozen=True):
     """Gateway to owners and escrow, while it starts its own worker template: a run will follow."""
+
+    tag = "PrestartTemplate"
 
 
 class InvalidateCatalog(Request[None], frozen=True):
     """Owner to gateway: the caller's catalog has changed."""
 
+    tag = "InvalidateCatalog"
+
 
 class RefreshCatalog(Request[None], frozen=True):
     """Tells a node to invalidate the copies of the catalog that it has served, if they differ."""
 
+    tag = "RefreshCatalog"
     is_internal: ClassVar[bool] = True
 
 
@@ -58,6 +65,7 @@ class ApprovalReply(Struct, frozen=True):
 class RequestApproval(Request[ApprovalReply], frozen=True):
     """Requester to approver."""
 
+    tag = "RequestApproval"
     contract: Signed
     run_id: str
     slot: int | None  # None asks the requester's own member to allocate one
@@ -66,6 +74,7 @@ class RequestApproval(Request[ApprovalReply], frozen=True):
 class WithdrawReview(Request[None], frozen=True):
     """Requester to approver: a hint that this run was refused, and needs no officer any more."""
 
+    tag = "WithdrawReview"
     contract_id: Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$")]
     run_id: Annotated[str, Meta(pattern=r"^[\w.-]{1,128}$")]
 
@@ -78,12 +87,14 @@ class DecisionPreview(Struct, frozen=True):
 class PreviewDecision(Request[DecisionPreview], frozen=True):
     """Requester to approver. Records nothing."""
 
+    tag = "PreviewDecision"
     contract: Signed
 
 
 class NotifyChange(Request[None], frozen=True):
     """Approver to requester: a hint that asking again about these contracts may change a run."""
 
+    tag = "NotifyChange"
     contract_ids: tuple[str, ...]
 
 
@@ -102,6 +113,7 @@ class FinishedAttempt(Struct, frozen=True):
 class RequestPermit(Request[PermitGrant], frozen=True):
     """Holder to approver."""
 
+    tag = "RequestPermit"
     attempt: Attempt
 
 
@@ -118,6 +130,7 @@ class ProposeAttempt(RequestPermit, frozen=True, kw_only=True):
 class EvaluatePreconditions(Request[int], frozen=True):
     """Holder to the issuer of a provisional permit. Returns the index of the node that counted."""
 
+    tag = "EvaluatePreconditions"
     permit_set: PermitSet
 
 
@@ -130,6 +143,7 @@ class PreconditionOutcome(Struct, frozen=True):
 class ReadOutcome(Request[PreconditionOutcome], frozen=True):
     """Follows `EvaluatePreconditions`, on a connection that either end resets when it stops."""
 
+    tag = "ReadOutcome"
     lane: ClassVar[Lane] = Lane.DELIVERY
     permit_set: PermitSet
 
@@ -137,6 +151,7 @@ class ReadOutcome(Request[PreconditionOutcome], frozen=True):
 class ConfirmOutcome(Request[None], frozen=True):
     """Holder to owner: a hint that a `PreconditionOutcome` has arrived."""
 
+    tag = "ConfirmOutcome"
     release_keys: Annotated[tuple[str, ...], Meta(max_length=_INPUT_COUNT_MAX)]
 
 
@@ -150,6 +165,7 @@ class Delegation(Struct, frozen=True):
 class ReportApprovals(Request[None], frozen=True):
     """Escrow to driver. The driver asks each approver itself if this is lost."""
 
+    tag = "ReportApprovals"
     run_id: str
     replies: dict[str, ApprovalReply]  # By approver
 
@@ -157,6 +173,7 @@ class ReportApprovals(Request[None], frozen=True):
 class AnnounceResult(Request[None], frozen=True):
     """Escrow to driver: a hint that this result is being stored, for a fetch that waits."""
 
+    tag = "AnnounceResult"
     run_id: str
     result: ResultReference
 
@@ -198,7 +215,7 @@ class BucketRequest(Struct, frozen=True):
         return f"{', '.join(str(bucket + 1) for bucket in self.buckets)} of {self.bucket_count}"
 
 
-class ReleaseRequest(StreamRequest, frozen=True):
+class ReleaseRequest(StreamRequest, frozen=True, tag="ReleaseRequest"):
     """Holder to owner, on a data connection. One stream answers it."""
 
     permit_set: bytes  # An encoded `PermitSet`
@@ -220,10 +237,11 @@ class RequestKey(Struct, frozen=True):
 class CreateRequestKey(Request[RequestKey], frozen=True):
     """Holder to the owner's node to which it will send one `EncryptedRequest`."""
 
+    tag = "CreateRequestKey"
     permit_set: bytes  # An encoded `PermitSet`
 
 
-class EncryptedRequest(StreamRequest, frozen=True):
+class EncryptedRequest(StreamRequest, frozen=True, tag="EncryptedRequest"):
     """A padded `ReleaseRequest` that has a bucket count, or follows a key check."""
 
     key_id: Annotated[str, Meta(max_length=64)]
@@ -233,12 +251,14 @@ class EncryptedRequest(StreamRequest, frozen=True):
 class ReturnPermits(Request[None], frozen=True):
     """Escrow to issuer: these attempts have ended for good."""
 
+    tag = "ReturnPermits"
     attempts: tuple[FinishedAttempt, ...]
 
 
 class EndDelivery(Request[None], frozen=True):
     """Gateway to escrow, which fences the attempt and returns its permits together with its own."""
 
+    tag = "EndDelivery"
     attempt: Attempt
     permits: tuple[tuple[NodeId, Annotated[str, Meta(max_length=64)]], ...]  # Issuer and variant
     signature: Annotated[bytes, Meta(max_length=64)]  # Of the attempt's `DeliveryEnd`
@@ -247,6 +267,7 @@ class EndDelivery(Request[None], frozen=True):
 class StopAttempts(Request[tuple[str, ...]], frozen=True):
     """Issuer to holder. Returns the attempts that have not ended for good."""
 
+    tag = "StopAttempts"
     lane: ClassVar[Lane] = Lane.URGENT
     attempt_ids: _AttemptIds
     is_probe: bool = False  # Leave a live attempt running
@@ -255,6 +276,7 @@ class StopAttempts(Request[tuple[str, ...]], frozen=True):
 class ProbeHolder(Request[tuple[str, ...]], frozen=True):
     """To a node of the issuer, which probes `holder` with `StopAttempts` and returns the answer."""
 
+    tag = "ProbeHolder"
     is_internal: ClassVar[bool] = True
     holder: NodeId
     attempt_ids: _AttemptIds
@@ -263,6 +285,7 @@ class ProbeHolder(Request[tuple[str, ...]], frozen=True):
 class FenceAttempts(Request[list[FenceReceipt]], frozen=True):
     """Issuer to an owner or escrow. Returns the receipts in the same order."""
 
+    tag = "FenceAttempts"
     lane: ClassVar[Lane] = Lane.URGENT
     attempt_ids: _AttemptIds
 
@@ -270,6 +293,7 @@ class FenceAttempts(Request[list[FenceReceipt]], frozen=True):
 class StopRelease(Request[None], frozen=True):
     """To the sender of open releases. Returns once it can send nothing more of them."""
 
+    tag = "StopRelease"
     lane: ClassVar[Lane] = Lane.URGENT
     is_internal: ClassVar[bool] = True
     release_keys: tuple[str, ...]
@@ -279,6 +303,7 @@ class StopRelease(Request[None], frozen=True):
 class CheckReceipts(Request[list[bool]], frozen=True):
     """Issuer to the gateway's member: has each client reported the end of its connection?"""
 
+    tag = "CheckReceipts"
     lane: ClassVar[Lane] = Lane.URGENT
     # Recipient and fetch id
     fetches: Annotated[tuple[tuple[str, str], ...], Meta(max_length=ATTEMPT_COUNT_MAX)]
@@ -287,6 +312,7 @@ class CheckReceipts(Request[list[bool]], frozen=True):
 class CheckMajority(Request[None], frozen=True):
     """Succeeds if a majority of the member's nodes answers the callee, and can write."""
 
+    tag = "CheckMajority"
     # It also fails if the callee's roster lacks one of these.
     required_members: Annotated[tuple[str, ...], Meta(max_length=NAME_COUNT_MAX)] = ()
 
@@ -294,10 +320,13 @@ class CheckMajority(Request[None], frozen=True):
 class Ping(Request[None], frozen=True):
     """Succeeds if the node has recovered and serves requests."""
 
+    tag = "Ping"
+
 
 class DeleteDerivedData(Request[tuple[Signed, ...]], frozen=True):
     """Approver to escrow, after a revocation. Returns each `DeletionReceipt` issued so far."""
 
+    tag = "DeleteDerivedData"
     contract_ids: tuple[Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")], ...]
     # Only these of the contracts' objects. None also covers those that are stored later.
     object_ids: tuple[str, ...] | None = None
@@ -306,10 +335,13 @@ class DeleteDerivedData(Request[tuple[Signed, ...]], frozen=True):
 class ListStoredContracts(Request[tuple[str, ...]], frozen=True):
     """Approver to escrow. Returns the ids of its contracts that are behind a stored object."""
 
+    tag = "ListStoredContracts"
+
 
 class ListHoldings(Request[tuple[Holding, ...]], frozen=True):
     """Owner to escrow. Returns the holdings before `cursor`, in descending `position`."""
 
+    tag = "ListHoldings"
     cursor: tuple[float, str] | None
     limit: Annotated[int, Meta(ge=1, le=PAGE_SIZE_MAX)]
     snapshot_ids: tuple[str, ...] | None = None  # Only those that derive from one of these
@@ -319,5 +351,6 @@ class ListHoldings(Request[tuple[Holding, ...]], frozen=True):
 class DeleteSavedSteps(Request[int], frozen=True):
     """Owner to escrow, after it has purged snapshots of `table`. Returns the number deleted."""
 
+    tag = "DeleteSavedSteps"
     table: str
     snapshot_ids: tuple[str, ...]

@@ -35,12 +35,15 @@ _RETRY_SECONDS_MAX = 2.0
 class StopOlderAttempts(Request[None], frozen=True):
     """To each node. Returns once it can move no byte under the caller's earlier permits."""
 
+    tag = "StopOlderAttempts"
     lane: ClassVar[Lane] = Lane.URGENT
     hold_id: HoldId
 
 
 class GetHoldId(Request[HoldId], frozen=True):
     """Returns the latest hold of the callee's member."""
+
+    tag = "GetHoldId"
 
 
 class OlderAttempts:

@@ -35,6 +35,7 @@ _TAKEOVER_SECONDS = 2.0  # Per node index, so that usually one node collects the
 class ListRetainedInputs(Request[tuple[RetainedInput, ...]], frozen=True):
     """Owner to escrow."""
 
+    tag = "ListRetainedInputs"
     may_be_stale: bool = False  # For a periodic sweep, since the next finds what this one misses
 
 

@@ -14,8 +14,8 @@ from consentry.transport.dispatch import DECODE_ERRORS
 RequestT = TypeVar("RequestT", bound="StreamRequest")
 
 
-class StreamRequest(Struct, frozen=True, tag=True):
-    """Base class of the requests. The class name is the field `type` on the wire."""
+class StreamRequest(Struct, frozen=True):
+    """Base class of the requests. Each sets `tag`, which is the field `type` on the wire."""
 
 
 class _Header(Struct):
@@ -33,7 +33,9 @@ class StreamRouter:
         request_type: type[RequestT],
         handler: Callable[[OutgoingStream, RequestT], Awaitable[None]],
     ) -> None:
-        self._handlers[request_type.__name__] = request_type, handler
+        tag = request_type.__struct_config__.tag
+        assert isinstance(tag, str), f"{request_type} has no tag"
+        self._handlers[tag] = request_type, handler
         self._engine.serve_streams(self._handle_stream)
 
     async def _handle_stream(self, stream: OutgoingStream, payload: bytes) -> None:

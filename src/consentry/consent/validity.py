@@ -48,6 +48,7 @@ class DeliveryPreview(Struct, frozen=True):
 class PreviewDeliveries(Request[dict[int, DeliveryPreview]], frozen=True):
     """Gateway to approver. The reply is by index in `results`, and may omit a result."""
 
+    tag = "PreviewDeliveries"
     # The contract id, the origin ids and the escrow of each result
     results: Annotated[tuple[tuple[str, tuple[str, ...], str], ...], Meta(max_length=PAGE_SIZE_MAX)]
 

@@ -12,12 +12,12 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Annotated, ClassVar
 
-from msgspec import Meta, Struct
+from msgspec import Meta
 
 from consentry.consent.resources import Resources
 from consentry.ledger.holds import COLD_START_GROUP, create_hold_record
 from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record, get_next_void_key
-from consentry.model.encoding import compute_digest, decode, encode
+from consentry.model.encoding import Tagged, compute_digest, decode, encode
 from consentry.model.errors import (
     ConsentryError,
     InvalidRequestError,
@@ -53,9 +53,10 @@ _Milliseconds = Annotated[int, Meta(ge=0, lt=10**16)]
 _logger = logging.getLogger(__name__)
 
 
-class Witness(Struct, frozen=True):
+class Witness(Tagged, frozen=True):
     """It tells its keeper only when it was issued."""
 
+    tag = "Witness"
     epoch: _Milliseconds
     time: _Milliseconds
     nonce: str
@@ -66,6 +67,7 @@ class Witness(Struct, frozen=True):
 
 
 class StoreWitness(Request[None], frozen=True):
+    tag = "StoreWitness"
     lane: ClassVar[Lane] = Lane.URGENT
     witness: Signed
 
@@ -75,6 +77,8 @@ class GetWitness(Request[tuple[Signed, ...]], frozen=True):
 
     The latest would not do: its record may survive on a node that has missed an earlier change.
     """
+
+    tag = "GetWitness"
 
 
 @dataclass(slots=True)

@@ -59,6 +59,7 @@ class Offer(Struct, frozen=True):
 class ProbeEscrow(Request[Offer], frozen=True):
     """Requester to escrow. Names no table, filter or parameter."""
 
+    tag = "ProbeEscrow"
     contract_id: str
     run_id: str
     approvers: tuple[str, ...]
@@ -72,6 +73,7 @@ class NodeLoad(Struct, frozen=True):
 
 
 class GetNodeLoad(Request[NodeLoad], frozen=True):
+    tag = "GetNodeLoad"
     is_internal: ClassVar[bool] = True
     run_id: str
 
@@ -79,6 +81,7 @@ class GetNodeLoad(Request[NodeLoad], frozen=True):
 class ReportWait(Request[None], frozen=True):
     """Escrow to driver: a hint about a job that takes long enough for a user to ask."""
 
+    tag = "ReportWait"
     run_id: str
     reason: WaitReason
 
@@ -86,6 +89,7 @@ class ReportWait(Request[None], frozen=True):
 class ExecuteRun(Request[ExecutionReply], frozen=True):
     """Requester to escrow, or from one escrow node to the one that holds a saved step."""
 
+    tag = "ExecuteRun"
     contract: Signed
     run_id: str
     slot: int
@@ -103,6 +107,7 @@ class ExecuteRun(Request[ExecutionReply], frozen=True):
 class CancelRun(Request[None], frozen=True):
     """Requester to each node of an escrow, once the run's outcome is a refusal."""
 
+    tag = "CancelRun"
     lane: ClassVar[Lane] = Lane.URGENT
     run_id: str
     contract_id: str  # After a restore, the requester may use `run_id` for another contract
@@ -111,6 +116,7 @@ class CancelRun(Request[None], frozen=True):
 class AwaitJob(Request[ExecutionReply | None], frozen=True):
     """To the node that started a large job. Returns its reply, or None if it is not running."""
 
+    tag = "AwaitJob"
     is_internal: ClassVar[bool] = True
     contract_id: str
     run_id: str
@@ -119,6 +125,7 @@ class AwaitJob(Request[ExecutionReply | None], frozen=True):
 class PreviewReuse(Request[tuple[str, ...]], frozen=True):
     """Requester to escrow. Returns the labels of the saved steps that a run would reuse."""
 
+    tag = "PreviewReuse"
     contract: Signed
     snapshots: Snapshots
 
@@ -138,6 +145,7 @@ class ResultChunk(Struct, frozen=True):
 class OpenDelivery(Request[ResultChunk], frozen=True):
     """Gateway to escrow. Starts a release and returns its first chunk."""
 
+    tag = "OpenDelivery"
     lane: ClassVar[Lane] = Lane.DELIVERY
     permit_set: PermitSet
     chunk_index: int
@@ -146,6 +154,7 @@ class OpenDelivery(Request[ResultChunk], frozen=True):
 class ReadDelivery(Request[ResultChunk], frozen=True):
     """Gateway to the sender, on the connection of its `OpenDelivery`."""
 
+    tag = "ReadDelivery"
     lane: ClassVar[Lane] = Lane.DELIVERY
     stream_key: str
     chunk_index: int

@@ -40,11 +40,12 @@ _logger = logging.getLogger(__name__)
 
 
 class GetSharedSets(Request[list[StoredCellSet]], frozen=True):
+    tag = "GetSharedSets"
     is_internal: ClassVar[bool] = True
     object_id: str
 
 
-class FetchCells(StreamRequest, frozen=True):
+class FetchCells(StreamRequest, frozen=True, tag="FetchCells"):
     """On a data connection, to the node that has the sets. The stream has one input."""
 
     columns: tuple[Column, ...]

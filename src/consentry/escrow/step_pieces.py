@@ -26,7 +26,7 @@ _PREFIX_LENGTH = 24
 _SILENCE_SECONDS = 2.0  # A large run saturates the holder's link
 
 
-class FetchStepPieces(StreamRequest, frozen=True):
+class FetchStepPieces(StreamRequest, frozen=True, tag="FetchStepPieces"):
     """On a data connection. The stream has one input for each stripe, which stays encrypted."""
 
     pieces: tuple[StepPiece, ...]
@@ -34,6 +34,7 @@ class FetchStepPieces(StreamRequest, frozen=True):
 
 
 class DeleteStepPieces(Request[None], frozen=True):
+    tag = "DeleteStepPieces"
     is_internal: ClassVar[bool] = True
     piece_ids: tuple[str, ...]
 
@@ -41,6 +42,7 @@ class DeleteStepPieces(Request[None], frozen=True):
 class ListSavingRuns(Request[tuple[str, ...]], frozen=True):
     """Returns the `get_piece_prefix` of each run that is saving steps on the node."""
 
+    tag = "ListSavingRuns"
     is_internal: ClassVar[bool] = True
 
 

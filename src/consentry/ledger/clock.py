@@ -29,6 +29,7 @@ _logger = logging.getLogger(__name__)
 class ReadClock(Request[float], frozen=True):
     """Returns the callee's uncorrected wall time."""
 
+    tag = "ReadClock"
     lane: ClassVar[Lane] = Lane.URGENT
     is_internal: ClassVar[bool] = True
     has_changed: bool  # The caller has booted or its clock was set, so the callee samples too

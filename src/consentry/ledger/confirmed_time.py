@@ -22,6 +22,8 @@ _CALL_TIMEOUT_SECONDS = 3.0
 class ReadMemberTime(Request[float], frozen=True):
     """Returns the time of the callee's member."""
 
+    tag = "ReadMemberTime"
+
 
 class ConfirmedTime:
     def __init__(self, environment: Environment, transport: Transport) -> None:

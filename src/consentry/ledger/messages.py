@@ -134,6 +134,7 @@ class BatchReply(Struct, array_like=True):
 class LedgerBatch(_LedgerRequest[BatchReply], frozen=True):
     """Execute `operations` in order. `copies` are stored too, but the reply does not cover them."""
 
+    tag = "LedgerBatch"
     history_key: str
     boot_hash: int
     operations: list[Operation]
@@ -182,6 +183,7 @@ class LogPage(Struct, frozen=True):
 class LedgerListLog(_LedgerRequest[LogPage], frozen=True):
     """List the log after `cursor`. A recovering caller sends its `boot` record to be stored."""
 
+    tag = "LedgerListLog"
     cursor: Cursor
     boot: Record | None
     boot_hash: int
@@ -191,6 +193,7 @@ class LedgerListLog(_LedgerRequest[LogPage], frozen=True):
 class LedgerFetch(_LedgerRequest[list[Record]], frozen=True):
     """Return the records of a non-empty prefix of `keys`, which the boot `boot_id` listed."""
 
+    tag = "LedgerFetch"
     boot_id: str
     keys: list[str]
 
@@ -198,6 +201,7 @@ class LedgerFetch(_LedgerRequest[list[Record]], frozen=True):
 class LedgerNotify(_LedgerRequest[None], frozen=True):
     """Copy the caller's log up to `end_sequence`, then reply."""
 
+    tag = "LedgerNotify"
     start: Cursor
     end_sequence: int
     fingerprints: list[int]  # Of the records that follow `start`; may be fewer than all

@@ -8,6 +8,7 @@ import hashlib
 
 from msgspec import Raw, Struct
 
+from consentry.model.encoding import Tagged
 from consentry.model.signing import Signed
 
 EXPORT_FORMAT_VERSION = 2
@@ -40,7 +41,8 @@ class EvidenceLine(RecordLine, frozen=True, tag="evidence"):
     """A ledger record that a record in the following batch depends on."""
 
 
-class ExportSeal(Struct, frozen=True):
+class ExportSeal(Tagged, frozen=True):
+    tag = "ExportSeal"
     last_hash: str  # Of the line before the seal, which covers all earlier lines
 
 

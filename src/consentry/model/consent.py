@@ -2,10 +2,10 @@
 
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from consentry.model.contract import Conditions
-from consentry.model.encoding import compute_digest
+from consentry.model.encoding import Tagged, compute_digest
 from consentry.model.identity import NodeId
 from consentry.model.retention import RetentionTerm
 
@@ -30,9 +30,10 @@ class Scope(Struct, frozen=True, order=True, array_like=True):
         return Scope(self.kind, self.name.lower()) if self.kind == "purpose" else self
 
 
-class Approval(Struct, frozen=True):
+class Approval(Tagged, frozen=True):
     """The signed yes of one approver for one run, with the snapshots that it pinned."""
 
+    tag = "Approval"
     contract_id: str
     run_id: str
     slot: int
@@ -80,14 +81,16 @@ class Attempt(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return compute_digest(self)
 
 
-class Permit(Struct, frozen=True, omit_defaults=True):
+class Permit(Tagged, frozen=True, omit_defaults=True):
     """A signed grant for one attempt. Its issuer closes it before acknowledging a revocation."""
 
+    tag = "Permit"
     attempt_id: str
     variant: str  # Distinguishes the issuer's records of one attempt that guard different scopes
     conditions: Conditions = Conditions()
     origin_ids: tuple[str, ...] = ()  # The attempt's origins that the issuer resolved and guarded
-    snapshots: dict[str, str] = {}  # The issuer's pin, if an execution attempt names no snapshots
+    # The issuer's pin, if an execution attempt names no snapshots
+    snapshots: dict[str, str] = field(default_factory=dict)
     epoch: int = 0  # Of the issuer's latest hold. Its next hold voids the permit
     plan_id: str = ""  # Execution only: names the plan that the issuer derived from the contract
     has_column_limits: bool = False  # Execution only: the issuer limits a table that is read
@@ -95,9 +98,10 @@ class Permit(Struct, frozen=True, omit_defaults=True):
     is_provisional: bool = False  # Execution only: the issuer has yet to check its preconditions
 
 
-class DeliveryEnd(Struct, frozen=True):
+class DeliveryEnd(Tagged, frozen=True):
     """A gateway's signed statement that it relays nothing more under a delivery attempt."""
 
+    tag = "DeliveryEnd"
     attempt_id: str
 
 
@@ -109,9 +113,10 @@ class FenceReceipt(Struct, frozen=True):
     open_senders: tuple[NodeId, ...]  # Senders that have not confirmed that they stopped
 
 
-class DeletionReceipt(Struct, frozen=True):
+class DeletionReceipt(Tagged, frozen=True):
     """An escrow's statement that it deleted what it stored under or derived from a contract."""
 
+    tag = "DeletionReceipt"
     contract_id: str
     object_ids: tuple[str, ...]
     time: float

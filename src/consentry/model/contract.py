@@ -2,8 +2,9 @@
 
 from typing import Any
 
-from msgspec import Struct
+from msgspec import Struct, field
 
+from consentry.model.encoding import Tagged
 from consentry.model.flows import Flows, FragmentFlow, JoinKeyFlow
 from consentry.model.plan import Parameter, PlanRequest
 
@@ -111,9 +112,10 @@ class ReuseTerms(Struct, frozen=True):
         )
 
 
-class Contract(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+class Contract(Tagged, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
     """The canonical document. Its id is the SHA-256 of its signed encoding."""
 
+    tag = "Contract"
     format_version: int
     title: str
     purpose: str
@@ -127,9 +129,9 @@ class Contract(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     escrows: tuple[str, ...]
     computation: PlanRequest
     # By owner: identifies all columns of its tables in the catalog that `computation` is based on
-    schema_digests: dict[str, str] = {}
+    schema_digests: dict[str, str] = field(default_factory=dict)
     # By approver that has been held: the nonce of its latest hold. Its next hold voids the contract
-    hold_nonces: dict[str, str] = {}
+    hold_nonces: dict[str, str] = field(default_factory=dict)
     function: Function | None = None
     parameters: tuple[Parameter, ...] = ()
     plan: Flows  # The approved upper bound. `consent.plans` derives what a run executes.

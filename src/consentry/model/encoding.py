@@ -1,14 +1,28 @@
-"""Canonical MessagePack encoding of documents and ledger values."""
+"""MessagePack encoding of documents and ledger values.
+
+The encoder sorts dicts and sets, but writes a struct's fields in declaration order. Reordering the
+fields of a hashed struct therefore changes its digest.
+"""
 
 import hashlib
 from functools import cache
-from typing import Any, TypeVar, cast
+from typing import Any, ClassVar, TypeVar, cast
 
 import msgspec
 
 ValueT = TypeVar("ValueT")
 
 encode = msgspec.msgpack.Encoder(order="deterministic").encode
+
+
+class Tagged(msgspec.Struct, frozen=True):
+    """Base class of peer requests and signed documents.
+
+    `tag` is a request's method name and a signature's domain. It never changes, even if the class
+    is renamed, because other releases and stored signatures depend on it.
+    """
+
+    tag: ClassVar[str]
 
 
 @cache
@@ -21,5 +35,5 @@ def decode(data: bytes, value_type: type[ValueT]) -> ValueT:
 
 
 def compute_digest(value: object) -> str:
-    """Return the SHA-256 of the canonical encoding of `value`, in hexadecimal."""
+    """Return the SHA-256 of the encoding of `value`, in hexadecimal."""
     return hashlib.sha256(encode(value)).hexdigest()

@@ -1,4 +1,4 @@
-"""Ed25519 signatures over canonically encoded documents."""
+"""Ed25519 signatures over encoded documents."""
 
 import hashlib
 from functools import lru_cache
@@ -8,17 +8,17 @@ import msgspec
 from nacl.exceptions import CryptoError
 from nacl.signing import SigningKey, VerifyKey
 
-from consentry.model.encoding import decode, encode
+from consentry.model.encoding import Tagged, decode, encode
 from consentry.model.errors import PermissionDeniedError
 from consentry.model.identity import Roster
 
-DocumentT = TypeVar("DocumentT", bound=msgspec.Struct)
+DocumentT = TypeVar("DocumentT", bound=Tagged)
 
 _REMEMBERED_BYTES_MAX = 2048
 
 
 class Signed(msgspec.Struct, frozen=True, array_like=True):
-    """An encoded document and the signature of `member` over its type name and encoding."""
+    """An encoded document and the signature of `member` over its tag and encoding."""
 
     member: str
     payload: bytes
@@ -29,9 +29,9 @@ class Signed(msgspec.Struct, frozen=True, array_like=True):
         return hashlib.sha256(self.payload).hexdigest()
 
 
-def _build_message(document_type: type, payload: bytes) -> bytes:
-    # The type name prevents a signature on one kind of document from being used as another kind.
-    return b"consentry/1/%s/%s" % (document_type.__name__.encode(), payload)
+def _build_message(document_type: type[Tagged], payload: bytes) -> bytes:
+    # The tag prevents a signature on one kind of document from being used as another kind.
+    return b"consentry/1/%s/%s" % (document_type.tag.encode(), payload)
 
 
 class Signer:
@@ -42,7 +42,7 @@ class Signer:
         self._key = SigningKey(private_key)
         self._roster = roster
 
-    def sign(self, document: msgspec.Struct) -> Signed:
+    def sign(self, document: Tagged) -> Signed:
         payload = encode(document)
         signature = self._key.sign(_build_message(type(document), payload)).signature
         return Signed(self._member, payload, signature)
@@ -62,7 +62,7 @@ def decode_document(signed: Signed, document_type: type[DocumentT]) -> DocumentT
     try:
         return decode(signed.payload, document_type)
     except msgspec.DecodeError as error:
-        kind = document_type.__name__
+        kind = document_type.tag
         raise PermissionDeniedError(f"malformed {kind} from {signed.member}: {error}") from None
 
 
@@ -76,7 +76,7 @@ _check_recent_signature = lru_cache(maxsize=2048)(_check_signature)
 
 def verify_signature(signed: Signed, document_type: type[DocumentT], roster: Roster) -> DocumentT:
     """Return the document, or raise `PermissionDeniedError` unless `signed.member` signed it."""
-    kind = document_type.__name__
+    kind = document_type.tag
     if signed.member not in roster:
         raise PermissionDeniedError(f"{kind} signer {signed.member!r} is not in the roster")
     key = roster.get_member(signed.member).verify_key

@@ -33,6 +33,7 @@ class KnownAddresses(Struct, frozen=True):
 
 
 class AnnounceAddress(Request[KnownAddresses], frozen=True):
+    tag = "AnnounceAddress"
     is_internal: ClassVar[bool] = True
     address: NodeAddress
 

@@ -49,6 +49,7 @@ _NOTIFICATION_TIMEOUT_SECONDS = 2.0
 class RefreshRoster(Request[None], frozen=True):
     """Tells a node of the same member to read the current roster."""
 
+    tag = "RefreshRoster"
     is_internal = True
 
 

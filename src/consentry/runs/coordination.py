@@ -74,6 +74,7 @@ class RunReport(Struct, frozen=True):
 class WaitForRun(Request[RunReport], frozen=True):
     """From a recipient's gateway to the requester's member, or to the run's driver."""
 
+    tag = "WaitForRun"
     run_id: str
     user: str
     wait_seconds: float
@@ -82,6 +83,7 @@ class WaitForRun(Request[RunReport], frozen=True):
 class TakeOverRuns(Request[None], frozen=True):
     """From a driver that cannot reach `member`. Fails unless the callee can."""
 
+    tag = "TakeOverRuns"
     is_internal: ClassVar[bool] = True
     member: str
     run_ids: tuple[str, ...]

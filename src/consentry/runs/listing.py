@@ -22,6 +22,7 @@ Cursor = tuple[float, str]  # The submission time and the id of a run
 class ListReceivedRuns(Request[list[RunReport]], frozen=True):
     """Gateway to requester: the runs before `cursor` that name `user` of the caller's member."""
 
+    tag = "ListReceivedRuns"
     user: str
     cursor: Cursor | None
     limit: Annotated[int, Meta(ge=1, le=PAGE_SIZE_MAX)]

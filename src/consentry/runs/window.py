@@ -34,6 +34,7 @@ _SUBMISSION_COUNT_MAX = 16_384  # Whose first refusal is remembered
 class ReportCongestion(Request[None], frozen=True):
     """From a node that refuses submissions to its peers, at which the clients will retry."""
 
+    tag = "ReportCongestion"
     is_internal: ClassVar[bool] = True
 
 

@@ -33,6 +33,7 @@ _RUN_COUNT_MAX = 1000
 class ListFinishedRuns(Request[list[str]], frozen=True):
     """Approver to requester: those of `run_ids` that have an outcome."""
 
+    tag = "ListFinishedRuns"
     run_ids: Annotated[tuple[str, ...], Meta(max_length=_RUN_COUNT_MAX)]
 
 

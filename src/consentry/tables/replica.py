@@ -51,6 +51,7 @@ class LostBlobError(UnavailableError):
 class StoreBlob(Request[None], frozen=True):
     """Asks for a synced copy. Without `data`, the callee reads the blob from the caller."""
 
+    tag = "StoreBlob"
     lane: ClassVar[Lane] = Lane.REPLICATION
     is_internal: ClassVar[bool] = True
 
@@ -60,6 +61,7 @@ class StoreBlob(Request[None], frozen=True):
 
 
 class ReadBlobChunk(Request[bytes], frozen=True):
+    tag = "ReadBlobChunk"
     lane: ClassVar[Lane] = Lane.REPLICATION
     is_internal: ClassVar[bool] = True
 

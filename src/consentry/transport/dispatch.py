@@ -51,12 +51,12 @@ def _get_request_decoder(request_type: type) -> msgspec.msgpack.Decoder[Any]:
     return msgspec.msgpack.Decoder(request_type)
 
 
-def decode_response(request_type: type, payload: bytes) -> Any:
+def decode_response(request_type: type[Request[Any]], payload: bytes) -> Any:
     """Decode the response to a `request_type`. Raises `UnavailableError` if it is malformed."""
     try:
         return _get_response_decoder(request_type).decode(payload)
     except DECODE_ERRORS as error:
-        raise UnavailableError(f"malformed response to {request_type.__name__}: {error}") from None
+        raise UnavailableError(f"malformed response to {request_type.tag}: {error}") from None
 
 
 class Dispatcher:
@@ -71,14 +71,14 @@ class Dispatcher:
         self._tasks: dict[asyncio.Future[object], None] = {}
 
     def register(self, request_type: type[Request[Any]], handler: Handler) -> None:
-        method = request_type.__name__
+        method = request_type.tag
         if method in self._request_types:
             raise ValueError(f"a handler for method {method!r} is already registered")
         self._request_types[method] = request_type
         self._handlers[request_type] = handler
 
     def decode_request(self, method: str, payload: bytes) -> Request[Any]:
-        """Decode a request. `method` is its class name and `payload` its `encode_message`."""
+        """Decode a request. `method` is its tag and `payload` its `encode_message`."""
         request_type = self._request_types.get(method)
         if request_type is None:
             raise _create_unserved_error(method)
@@ -112,12 +112,12 @@ class Dispatcher:
     def _admit_request(self, member: str, request: Request[Any]) -> Handler:
         handler = self._handlers.get(type(request))
         if handler is None:
-            raise _create_unserved_error(type(request).__name__)
+            raise _create_unserved_error(request.tag)
         if member == self._member:
             limit = INTERNAL_REQUEST_COUNT_MAX
         elif request.is_internal:
             raise PermissionDeniedError(
-                f"{type(request).__name__} is internal to {self._member}; the caller is {member}"
+                f"{request.tag} is internal to {self._member}; the caller is {member}"
             )
         else:
             limit = REQUESTS_PER_MEMBER_MAX
@@ -131,7 +131,7 @@ class Dispatcher:
         self._tasks.pop(future, None)  # Handlers may share one future
         self._in_flight_counts[member] -= 1
         if future.cancelled():
-            respond(UnavailableError(f"the {type(request).__name__} handler was cancelled"))
+            respond(UnavailableError(f"the {request.tag} handler was cancelled"))
         elif (error := future.exception()) is not None:
             respond(_convert_error(error, request))
         else:
@@ -146,6 +146,6 @@ def _create_unserved_error(method: str) -> UnavailableError:
 def _convert_error(error: BaseException, request: Request[Any]) -> ConsentryError:
     if isinstance(error, ConsentryError):
         return error
-    method = type(request).__name__
+    method = request.tag
     _logger.error("the %s handler failed", method, exc_info=error)
     return UnavailableError(f"internal error in the {method} handler")

@@ -6,7 +6,7 @@ payload. Each side starts with a `HELLO` frame, whose layout must stay the same 
 
 import struct
 
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 PAYLOAD_BYTES_MAX = 32 * 1024 * 1024
 
 # Frame kinds. Plain integers, because they are compared once per frame.

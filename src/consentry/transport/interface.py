@@ -5,8 +5,7 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import Any, ClassVar, Generic, Protocol, TypeVar
 
-from msgspec import Struct
-
+from consentry.model.encoding import Tagged
 from consentry.model.identity import MemberInfo, NodeId
 
 ResponseT = TypeVar("ResponseT")
@@ -24,8 +23,8 @@ class Lane(IntEnum):
     DELIVERY = 3  # Result chunks, on a separate connection that `reset_deliveries` aborts
 
 
-class Request(Struct, Generic[ResponseT], frozen=True):
-    """Base class of peer requests. The class name is the method name on the wire."""
+class Request(Tagged, Generic[ResponseT], frozen=True):
+    """Base class of peer requests."""
 
     lane: ClassVar[Lane] = Lane.NORMAL
     is_internal: ClassVar[bool] = False  # Refused unless the caller belongs to the same member

@@ -35,8 +35,8 @@ _PING_FRAME = framing.encode_frame(framing.PING)
 
 
 @cache
-def _get_method(request_type: type) -> bytes:
-    return request_type.__name__.encode("ascii")
+def _get_method(request_type: type[Request[Any]]) -> bytes:
+    return request_type.tag.encode("ascii")
 
 
 class Link:
@@ -65,7 +65,7 @@ class Link:
         payload = encode_message(request)
         if len(payload) > framing.PAYLOAD_BYTES_MAX:
             raise InvalidRequestError(
-                f"the {request_type.__name__} request has {len(payload)} bytes; "
+                f"the {request_type.tag} request has {len(payload)} bytes; "
                 f"the limit is {framing.PAYLOAD_BYTES_MAX}"
             )
         connection = self.get_connection(request.lane)

@@ -7,6 +7,7 @@ from typing import Any
 
 from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.model.identity import NodeId
+from consentry.transport.interface import Request
 
 _TIMER_RESOLUTION_SECONDS = 0.005  # Bounds the rate of scans when many calls expire
 
@@ -15,12 +16,14 @@ class PendingCalls:
     def __init__(self, node: NodeId) -> None:
         self._node = node
         self._loop = asyncio.get_running_loop()
-        self._calls: dict[int, tuple[asyncio.Future[Any], type, float]] = {}
+        self._calls: dict[int, tuple[asyncio.Future[Any], type[Request[Any]], float]] = {}
         self._last_call_id = 0
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
 
-    def add(self, future: asyncio.Future[Any], request_type: type, timeout_seconds: float) -> int:
+    def add(
+        self, future: asyncio.Future[Any], request_type: type[Request[Any]], timeout_seconds: float
+    ) -> int:
         """Return the id of a new call. `future` fails if it is pending after `timeout_seconds`."""
         self._last_call_id = call_id = self._last_call_id + 1
         deadline = monotonic() + timeout_seconds
@@ -29,7 +32,7 @@ class PendingCalls:
             self._set_timer(deadline)
         return call_id
 
-    def get_request_type(self, call_id: int) -> type | None:
+    def get_request_type(self, call_id: int) -> type[Request[Any]] | None:
         """Return None if the call has expired, or was never made."""
         call = self._calls.get(call_id)
         return None if call is None else call[1]
@@ -59,7 +62,7 @@ class PendingCalls:
         next_deadline = math.inf
         for call_id, (_, request_type, deadline) in list(self._calls.items()):
             if deadline <= now:
-                message = f"the {request_type.__name__} call to {self._node} timed out"
+                message = f"the {request_type.tag} call to {self._node} timed out"
                 self.finish(call_id, UnavailableError(message))
             elif deadline < next_deadline:
                 next_deadline = deadline

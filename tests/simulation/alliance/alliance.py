@@ -60,7 +60,7 @@ class _ObservedSigner(signing.Signer):
         signed = super().sign(document)
         world = self._machine.world
         world.checker.observe_signature(signed, document)
-        world.report_event(type(document).__name__, self._machine)
+        world.report_event(document.tag, self._machine)
         return signed
 
 

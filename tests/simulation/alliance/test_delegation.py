@@ -23,7 +23,7 @@ def count_requests(world, member, caller_member=None):
 
     def count_request(caller, callee, request):
         if caller_member in (None, caller.member):
-            counts[type(request).__name__] += callee.member == member
+            counts[request.tag] += callee.member == member
 
     world.network.request_observers.append(count_request)
     return counts

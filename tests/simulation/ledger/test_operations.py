@@ -217,7 +217,7 @@ async def test_restart_lists_no_old_records(scenario):
 async def test_anti_entropy_lists_no_keys_while_no_copy_is_lost(scenario):
     request_types = set()
     observers = scenario.world.network.request_observers
-    observers.append(lambda caller, callee, request: request_types.add(type(request).__name__))
+    observers.append(lambda caller, callee, request: request_types.add(request.tag))
     for index, record in enumerate(create_records(100)):
         await call(scenario.machines[index % 5], "append", [record])
         await asyncio.sleep(0.1)

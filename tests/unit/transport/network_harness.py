@@ -14,18 +14,22 @@ from consentry.transport.tls import TlsIdentity
 
 
 class Echo(Request[bytes], frozen=True):
+    tag = "Echo"
     data: bytes = b""
 
 
 class Identify(Request[NodeId], frozen=True):
-    pass
+    tag = "Identify"
 
 
 class Block(Request[None], frozen=True):
     """Answered when the test sets `Network.unblocked`."""
 
+    tag = "Block"
+
 
 class Download(Request[bytes], frozen=True):
+    tag = "Download"
     lane = Lane.DELIVERY
     byte_count: int
 

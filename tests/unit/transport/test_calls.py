@@ -28,14 +28,17 @@ CLIENT = NodeId("client", 0)
 
 
 class Custom(Request[int], frozen=True):
+    tag = "Custom"
     number: int = 0
 
 
 class Internal(Request[str], frozen=True):
+    tag = "Internal"
     is_internal = True
 
 
 class Urgent(Request[str], frozen=True):
+    tag = "Urgent"
     lane = Lane.URGENT
 
 
@@ -173,6 +176,7 @@ async def test_calls_fail_when_the_server_stops_and_succeed_after_its_restart(tm
 @run_async
 async def test_reset_at_the_sender_discards_a_queued_response(tmp_path):
     class Chunk(Request[bytes], frozen=True):
+        tag = "Chunk"
         lane = Lane.DELIVERY
 
     with Network(tmp_path) as network:
@@ -199,6 +203,7 @@ async def test_reset_at_the_sender_discards_a_queued_response(tmp_path):
 @run_async
 async def test_reset_at_the_caller_discards_a_queued_request(tmp_path):
     class Chunk(Request[None], frozen=True):
+        tag = "Chunk"
         lane = Lane.DELIVERY
         index: int
 

@@ -13,6 +13,7 @@ from consentry.transport.interface import Request
 
 
 class Nested(Request[dict[str, list[NodeId]]], frozen=True):
+    tag = "Nested"
     names: dict[str, list[NodeId]]
 
 

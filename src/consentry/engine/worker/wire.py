@@ -25,7 +25,7 @@ from consentry.model.errors import ConsentryError, DiskWriteError, ErrorInfo, Un
 from consentry.model.identity import NodeId
 from consentry.transport.tls import TlsIdentity
 
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
 MESSAGE_BYTES_MAX = 16 << 20
 SEGMENT_BYTES_MAX = 256 << 20
 SEGMENT_COUNT_MAX = 250_000

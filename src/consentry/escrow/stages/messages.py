@@ -59,6 +59,7 @@ class JoinReply(Struct, frozen=True):
 class JoinRun(Request[JoinReply], frozen=True):
     """Starts the node's session, or takes it over from another coordinating node."""
 
+    tag = "JoinRun"
     is_internal: ClassVar[bool] = True
     run: ExecuteRun
     scheme: Scheme
@@ -70,28 +71,32 @@ class TaskReply(Struct, frozen=True):
 
 
 class RunTask(Request[TaskReply], frozen=True):
+    tag = "RunTask"
     is_internal: ClassVar[bool] = True
     session_id: str
     task: Task
 
 
 class RenewSession(Request[None], frozen=True):
+    tag = "RenewSession"
     is_internal: ClassVar[bool] = True
     session_id: str
 
 
 class DeleteOutputs(Request[None], frozen=True):
+    tag = "DeleteOutputs"
     is_internal: ClassVar[bool] = True
     session_id: str
     output_ids: tuple[str, ...]
 
 
 class EndSession(Request[None], frozen=True):
+    tag = "EndSession"
     is_internal: ClassVar[bool] = True
     session_id: str
 
 
-class FetchPieces(StreamRequest, frozen=True):
+class FetchPieces(StreamRequest, frozen=True, tag="FetchPieces"):
     """On a data connection. The stream has one input for each group of pieces."""
 
     session_id: str

@@ -35,6 +35,7 @@ class _ArchiveRequest(Request[ResponseT], frozen=True):
 class StoreArchiveFile(_ArchiveRequest[None], frozen=True):
     """Reply once `data` is synced."""
 
+    tag = "StoreArchiveFile"
     digest: str
     data: bytes
 
@@ -42,6 +43,7 @@ class StoreArchiveFile(_ArchiveRequest[None], frozen=True):
 class FetchArchiveFile(_ArchiveRequest[bytes | None], frozen=True):
     """Returns None if the callee has no intact copy."""
 
+    tag = "FetchArchiveFile"
     digest: str
 
 
