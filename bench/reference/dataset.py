@@ -9,12 +9,14 @@ from typing import Literal
 import duckdb
 from msgspec import Struct
 
+from bench.reference.analyses.held_out.tables import HELD_OUT_QUERIES, HELD_OUT_TRANSACTIONS_PER_ROW
+
 IdForm = Literal["integer", "iban", "uuid"]
 
 PERIOD_START = datetime(2026, 10, 1)
 PERIOD_HOURS = 90 * 24
 PERIOD_END = PERIOD_START + timedelta(hours=PERIOD_HOURS)
-TABLE_NAMES = ("transactions", "accounts", "logins", "watchlist")
+TABLE_NAMES = ("transactions", "accounts", "logins", "watchlist", *HELD_OUT_QUERIES)
 SHARED_DEVICE_COUNT = 5000  # Used with accounts of several banks
 
 _FORMAT_VERSION = (
@@ -22,6 +24,7 @@ _FORMAT_VERSION = (
 )
 _TRANSACTION_COUNT = 360_000_000  # At scale 1
 _TRANSACTIONS_PER_ROW = {"accounts": 30, "logins": 8, "watchlist": 30_000}
+_TRANSACTIONS_PER_ROW |= HELD_OUT_TRANSACTIONS_PER_ROW
 _ROW_COUNT_MIN = 20
 
 _ID_EXPRESSIONS = {
@@ -164,7 +167,13 @@ FROM (
   FROM {rows} AS rows(n))
 """
 
-_QUERIES = dict(zip(TABLE_NAMES, (_TRANSACTIONS, _ACCOUNTS, _LOGINS, _WATCHLIST), strict=True))
+_QUERIES = {
+    "transactions": _TRANSACTIONS,
+    "accounts": _ACCOUNTS,
+    "logins": _LOGINS,
+    "watchlist": _WATCHLIST,
+    **HELD_OUT_QUERIES,
+}
 
 
 def get_bank_number(bank: str) -> int:

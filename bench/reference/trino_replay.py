@@ -7,6 +7,7 @@ from pathlib import Path
 
 import pyarrow as pa
 
+from bench.reference.analyses.held_out.tables import HELD_OUT_QUERIES
 from bench.reference.check import PooledTables
 from bench.reference.dataset import TABLE_NAMES
 from bench.reference.driver import SEQUENTIAL_KINDS
@@ -34,7 +35,7 @@ def replay_passes(
     workload = Workload(dataset, [TEMPLATES[name] for name in names], "warm-up", appended_hours)
     with start_trino(trino_home) as server:
         log_progress("Collecting Trino's statistics")
-        for table in TABLE_NAMES:
+        for table in sorted(TABLE_NAMES - HELD_OUT_QUERIES.keys()):  # Hive lacks their types.
             paths = {bank: tables.list_files(bank, table) for bank in dataset.banks}
             server.create_table(table, paths)
         log_progress("Warming Trino up")
