@@ -123,6 +123,7 @@ class ProposeAttempt(RequestPermit, frozen=True, kw_only=True):
     Fails, and leaves the contract unrecorded, if an officer has yet to decide.
     """
 
+    tag = "ProposeAttempt"
     contract: Signed
     requester_approval: Signed  # Authorizes the attempt's run id, slot and escrow
 
