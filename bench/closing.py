@@ -10,16 +10,16 @@ from pathlib import Path
 import click
 from msgspec.structs import replace
 
-from consentry.consent.open_permits import get_permit_key
+from consentry.consent.permits.open_permits import get_permit_key
 from consentry.devtools.alliance import LocalAlliance
 from consentry.devtools.layout import NodeEntry
-from consentry.ledger.database import open_database
 from consentry.ledger.interface import Record
 from consentry.ledger.messages import ListTopic
-from consentry.ledger.store import Store
+from consentry.ledger.storage.database import open_database
+from consentry.ledger.storage.store import Store
 from consentry.model.encoding import decode, encode
-from consentry.model.records import AUDIT_TOPIC, PermitRecord
 from consentry.node.config import LEDGER_FILE_NAME
+from consentry.wire.records import AUDIT_TOPIC, PermitRecord
 
 _ISSUER, _ESCROW = "bank_02", "bank_04"
 _CONTRACT = {

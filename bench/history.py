@@ -17,17 +17,17 @@ from msgspec.structs import astuple, replace
 
 from consentry.devtools.alliance import LocalAlliance
 from consentry.devtools.layout import NodeEntry
-from consentry.ledger.checksums import compute_checksum
-from consentry.ledger.database import open_database
 from consentry.ledger.interface import CLOSED_PREFIX, Record
-from consentry.ledger.locators import compute_locator
-from consentry.model.consent import Attempt, Permit
-from consentry.model.contract import Contract
+from consentry.ledger.storage.checksums import compute_checksum
+from consentry.ledger.storage.database import open_database
+from consentry.ledger.storage.locators import compute_locator
 from consentry.model.encoding import decode, encode
 from consentry.model.identity import Roster
-from consentry.model.records import PermitRecord, PermitSet, ReleaseRecord, get_audit_index_fields
-from consentry.model.signing import Signed, Signer
 from consentry.node.config import LEDGER_FILE_NAME, load_secrets
+from consentry.wire.consent import Attempt, Permit
+from consentry.wire.contract import Contract
+from consentry.wire.records import PermitRecord, PermitSet, ReleaseRecord, get_audit_index_fields
+from consentry.wire.signing import Signed, Signer
 
 _RECORD_COLUMNS = "key, value, time, group_name, topic, subject"
 _CONTRACT_VALID_SECONDS = 86400

@@ -17,12 +17,12 @@ import click
 import psutil
 import uvloop
 
-from consentry.ledger.database import initialize_database, open_database
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.ledger.replicated import ReplicatedLedger
-from consentry.model.environment import Environment
+from consentry.ledger.storage.database import initialize_database, open_database
 from consentry.model.identity import MemberInfo, NodeId, Roster
 from consentry.node.provisioning import Endpoint, create_member, write_node_certificate
+from consentry.runtime.environment import Environment
 from consentry.transport.addresses import split_address
 from consentry.transport.network import TlsTransport
 from consentry.transport.tls import TlsIdentity

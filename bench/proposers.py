@@ -18,13 +18,13 @@ from msgspec.structs import replace
 
 from consentry.consent.messages import RequestApproval
 from consentry.devtools.layout import NodeEntry
-from consentry.model.contract import Contract
 from consentry.model.identity import Roster
-from consentry.model.signing import Signer
 from consentry.node.config import load_config, load_secrets
 from consentry.node.roster_store import read_bootstrap_roster
 from consentry.transport.network import TlsTransport
 from consentry.transport.tls import TlsIdentity
+from consentry.wire.contract import Contract
+from consentry.wire.signing import Signer
 
 _PROCESS_COUNT = 4
 _CONCURRENCY = 256  # Of all members together

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Sequence
 from itertools import pairwise
 from typing import Any
 
-from consentry.model.views import AuditRecord
+from consentry.wire.views import AuditRecord
 
 Report = dict[str, Any]
 

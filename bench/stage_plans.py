@@ -19,11 +19,11 @@ from bench.reference.check import PooledTables
 from bench.reference.dataset import Dataset
 from bench.reference.workload import OWNER_COUNT_MAX, Workload, select_templates
 from bench.trino import TrinoError, start_trino
+from consentry.contracts.parameters import create_parameters, get_python_value
 from consentry.devtools.pooled import find_difference
-from consentry.engine.worker.relations import create_table_source
-from consentry.model.parameters import create_parameters, get_python_value
-from consentry.model.plan import STAGED_ROW_ID, Column, Fragment, PlanRequest, TableSchema
-from consentry.model.stages import (
+from consentry.escrow.compute.relations import create_table_source
+from consentry.ir.plan import STAGED_ROW_ID, Column, Fragment, PlanRequest, TableSchema
+from consentry.ir.stages import (
     TASK_INDEX_PARAMETER,
     Stage,
     StagePlan,

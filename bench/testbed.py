@@ -21,7 +21,7 @@ from consentry.devtools.preparation import DEFAULT_POLICY
 from consentry.devtools.synthetic.dataset import Dataset
 from consentry.devtools.synthetic.generator import TABLE_NAMES, write_dataset
 from consentry.model.encoding import compute_digest
-from consentry.model.views import AuditRecord
+from consentry.wire.views import AuditRecord
 
 CORE_COUNT = len(os.sched_getaffinity(0))
 # Revocation measurements use a purpose of their own each, so the rule admits a family of purposes.

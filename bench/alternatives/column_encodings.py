@@ -13,9 +13,9 @@ import pyarrow
 import pyarrow.parquet
 
 from bench.reference.dataset import Dataset, IdForm
-from consentry.engine.database import BATCH_ROW_COUNT
-from consentry.engine.worker.column_codec import EncodedColumn, decode_column, encode_column
-from consentry.engine.worker.integer_codec import view_array
+from consentry.streams.codec.columns import EncodedColumn, decode_column, encode_column
+from consentry.streams.codec.integers import view_array
+from consentry.workers.database import BATCH_ROW_COUNT
 
 _FIRST_ROW = 1_000_000
 # A name, an encoder, a decoder, and the values that the decoder must return

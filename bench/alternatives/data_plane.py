@@ -15,19 +15,19 @@ from msgspec.structs import replace
 from bench.alternatives.usage import get_cpu_seconds, get_load_average
 from bench.report import Report, format_report
 from consentry.devtools.pooled import PooledDatabase, find_difference, find_table_references
-from consentry.engine.interface import Job, Scan, StagedInput, Workspace
-from consentry.engine.template import start_template
-from consentry.model.contract import Conditions
-from consentry.model.identity import NodeAddress, Roster
-from consentry.model.plan import (
+from consentry.ir.plan import (
     Fragment,
     Parameter,
     Plan,
     PlanRequest,
     TableSchema,
 )
-from tests.integration.engine import harness
-from tests.integration.engine.harness import Member
+from consentry.model.identity import NodeAddress, Roster
+from consentry.wire.contract import Conditions
+from consentry.workers.fork_server import start_template
+from consentry.workers.interface import Job, Scan, StagedInput, Workspace
+from tests.support import engine as harness
+from tests.support.engine import Member
 
 Variant = Callable[[], Awaitable[tuple[pyarrow.Table, Report]]]
 

@@ -16,15 +16,15 @@ from bench.alternatives import data_plane
 from bench.alternatives.data_plane import Limits, Query
 from bench.queries import SELECTIVE_JOIN
 from bench.report import Report, format_report
+from consentry.contracts.parameters import create_parameters
 from consentry.devtools.synthetic.dataset import Dataset, get_bank_name
 from consentry.devtools.synthetic.generator import write_dataset
-from consentry.engine.interface import KeyFilter, Scan, StagedInput, Workspace
-from consentry.model import plan as plans
+from consentry.ir import plan as plans
 from consentry.model.encoding import encode
-from consentry.model.parameters import create_parameters
-from consentry.model.tasks import gather_or_cancel
-from tests.integration.engine import harness
-from tests.integration.engine.harness import Member
+from consentry.runtime.tasks import gather_or_cancel
+from consentry.workers.interface import KeyFilter, Scan, StagedInput, Workspace
+from tests.support import engine as harness
+from tests.support.engine import Member
 
 # Title -> (SQL, the column in `share_join_keys`)
 QUERIES = {

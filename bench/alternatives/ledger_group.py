@@ -13,11 +13,11 @@ import uvloop
 
 from bench.alternatives.groups import GUARD, PERMIT, provision_member
 from bench.ledger import REPLICA_COUNT
-from consentry.ledger.database import initialize_database, open_database
 from consentry.ledger.interface import GuardError, Record
 from consentry.ledger.replicated import ReplicatedLedger
-from consentry.model.environment import Environment
+from consentry.ledger.storage.database import initialize_database, open_database
 from consentry.model.identity import MemberInfo, NodeId, Roster
+from consentry.runtime.environment import Environment
 from consentry.transport.addresses import split_address
 from consentry.transport.hedging import call_member
 from consentry.transport.interface import Peer, Request

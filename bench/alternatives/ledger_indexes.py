@@ -14,8 +14,8 @@ from dataclasses import dataclass
 
 import click
 
-from consentry.ledger.locators import compute_locator, find_tag
-from consentry.ledger.schema import KIND_EXPRESSION, SHORT_SUBJECT_EXPRESSION
+from consentry.ledger.storage.locators import compute_locator, find_tag
+from consentry.ledger.storage.schema import KIND_EXPRESSION, SHORT_SUBJECT_EXPRESSION
 
 _APPROVALS_PER_CHECKPOINT = 250
 _APPROVALS_PER_SAMPLE = 10_000

@@ -10,12 +10,12 @@ import pyarrow
 
 from bench.reference.dataset import PERIOD_END, Dataset, IdForm, write_tables
 from bench.reference.workload import Workload, select_templates
-from consentry.engine import database
-from consentry.engine.worker.row_order import find_row_order
-from consentry.engine.worker.segments import encode_segment, split_batch
-from consentry.model.parameters import create_parameters
-from consentry.model.plan import Column, PlanRequest, TableSchema
+from consentry.contracts.parameters import create_parameters
+from consentry.ir.plan import Column, PlanRequest, TableSchema
 from consentry.planner import api
+from consentry.streams.codec.row_order import find_row_order
+from consentry.streams.codec.segments import encode_segment, split_batch
+from consentry.workers import database
 
 _BANK = "bank_02"
 _ROW_COUNT_MAX = 6 << 20  # Of the table, as in one scan task that aggregates

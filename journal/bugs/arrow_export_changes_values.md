@@ -8,7 +8,7 @@
   categories, Polars frames and DuckDB relations.
 - **Fix:** Loads and functions share `model/arrow_exports.py`. Strings and units are converted exactly; the rest is refused.
 - **Cost:** One more pass in Python over fixed-width strings and over columns of Python lists. Not measured.
-- **Test:** `tests/unit/engine/test_return_values.py`, `tests/unit/loading/test_nested_and_encoded_values.py`
+- **Test:** `tests/unit/escrow/test_return_values.py`, `tests/unit/loading/test_nested_and_encoded_values.py`
 - **Failed attempts:** Checking a relation in SQL. A function that opens a second DuckDB connection and scans an Arrow table
   ended abnormally in 3 of 10 runs, and in 2 of 10 with 0.4.0, on a loaded machine. That was
   [a separate bug](duckdb_threads_exhaust_function_memory.md).

@@ -5,5 +5,5 @@
 - **Cause:** Only the escrow logged them.
 - **Fix:** The owner's release names the members that may receive its keys, and is indexed under them.
 - **Cost:** Releases of 0.4.0 lack that field.
-- **Test:** `tests/integration/consent/test_join_keys.py::test_owner_finds_its_join_keys_by_their_receiver`
+- **Test:** `tests/integration/escrow/test_join_keys.py::test_owner_finds_its_join_keys_by_their_receiver`
 - **Failed attempts:** None.

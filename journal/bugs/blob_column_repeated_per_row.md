@@ -6,5 +6,5 @@
   rows, each written with all the data.
 - **Fix:** Each half of a split batch gets a copy of its own values, at any depth of nesting.
 - **Cost:** One copy of those values for each halving; not measured.
-- **Test:** `tests/unit/engine/test_view_segments.py`
+- **Test:** `tests/unit/streams/test_view_segments.py`
 - **Failed attempts:** None.

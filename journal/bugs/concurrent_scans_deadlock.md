@@ -6,5 +6,5 @@
   large to cache. Meanwhile its later tasks took every scanner, and held them while they waited for the first.
 - **Fix:** Every 2 s, a stream whose first task has no output cancels its later tasks if one of them holds a scanner.
 - **Cost:** The cancelled tasks are scanned again; not measured.
-- **Test:** `tests/unit/engine/test_transfer_stalls.py`
+- **Test:** `tests/unit/owner/test_transfer_stalls.py`
 - **Failed attempts:** None.

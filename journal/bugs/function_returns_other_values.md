@@ -6,5 +6,5 @@
 - **Cause:** Arrow iterates over any value of a `dict` and ignores indexes, and it stores a period as an integer.
 - **Fix:** Each is an invalid return value.
 - **Cost:** Series with different labels that were meant to be paired by position need `reset_index` or `to_numpy`.
-- **Test:** `tests/unit/engine/test_return_values.py::test_value_without_an_exact_table_is_refused`
+- **Test:** `tests/unit/escrow/test_return_values.py::test_value_without_an_exact_table_is_refused`
 - **Failed attempts:** None.

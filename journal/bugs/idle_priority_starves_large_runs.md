@@ -7,7 +7,7 @@
   shares one core with eight busy processes now delivers in 60 to 81 s. The overloaded fault run was not repeated.
 - **Cost:** Small runs and revocations compete with large jobs, as below. [Waves](../scheduling.md#niceness-is-not-a-priority) had
   about twice the small runs' latency before `SCHED_IDLE`, and were not measured again.
-- **Test:** `tests/unit/engine/test_worker_priority.py`
+- **Test:** `tests/unit/workers/test_worker_priority.py`
 - **Failed attempts:** At +10 and +13, the stream beside eight busy processes was unfinished after 150 s.
 
 Two nodes on four cores of a shared machine (load average 30 to 62), three runs each. The first two rows alternated. The large run

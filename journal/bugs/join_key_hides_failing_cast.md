@@ -5,5 +5,5 @@
 - **Cause:** The keys were computed under `TRY`, so the target was released or read as empty, and DuckDB then never evaluated the cast.
 - **Fix:** Such keys are computed without `TRY`. If that fails, the target is released whole, and the job decides the outcome. The escrow skips no segment by a key that can fail.
 - **Cost:** A run whose key fails on a released row releases its whole approved target. `TRY_CAST` avoids that.
-- **Test:** `tests/integration/consent/test_join_keys.py::test_key_that_fails_to_evaluate_refuses_the_run`, `tests/unit/planner/test_escrow_rewrites.py::test_key_that_can_fail_skips_no_segment`
+- **Test:** `tests/integration/escrow/test_join_keys.py::test_key_that_fails_to_evaluate_refuses_the_run`, `tests/unit/planner/test_escrow_rewrites.py::test_key_that_can_fail_skips_no_segment`
 - **Failed attempts:** None.

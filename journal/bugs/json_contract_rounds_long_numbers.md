@@ -5,5 +5,5 @@
 - **Cause:** The JSON parser produced doubles.
 - **Fix:** It keeps the digits. As in YAML, a number is a double only if that is exact.
 - **Cost:** None.
-- **Test:** `tests/unit/model/test_written_values.py::test_json_number_keeps_its_digits`
+- **Test:** `tests/unit/contracts/test_written_values.py::test_json_number_keeps_its_digits`
 - **Failed attempts:** None.

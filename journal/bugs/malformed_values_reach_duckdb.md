@@ -7,5 +7,5 @@
 - **Fix:** Each is checked at any depth, in segments and in a function's output. Extreme dates, timestamps, decimals,
   intervals and Booleans gave a value or an error, and stay unchecked.
 - **Cost:** One Python call per BIT, BIGNUM or TIMETZ value that a query reads; not measured.
-- **Test:** `tests/unit/engine/test_value_checks.py::test_only_well_formed_values_are_read`
+- **Test:** `tests/unit/streams/test_value_checks.py::test_only_well_formed_values_are_read`
 - **Failed attempts:** None.

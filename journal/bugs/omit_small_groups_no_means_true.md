@@ -5,5 +5,5 @@
 - **Cause:** The text was stored in the Boolean field, and any text counted as true.
 - **Fix:** A Boolean field accepts true, yes, on and 1, or their opposites, and refuses anything else.
 - **Cost:** None.
-- **Test:** `tests/unit/model/test_written_values.py::test_flag_is_a_boolean_in_each_spelling`
+- **Test:** `tests/unit/contracts/test_written_values.py::test_flag_is_a_boolean_in_each_spelling`
 - **Failed attempts:** None.

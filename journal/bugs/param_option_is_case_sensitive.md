@@ -5,5 +5,5 @@
 - **Cause:** The client compared names exactly.
 - **Fix:** It ignores case, and refuses a name that is given twice.
 - **Cost:** None.
-- **Test:** `tests/unit/model/test_written_values.py::test_replaced_parameter_is_named_in_any_case`
+- **Test:** `tests/unit/contracts/test_written_values.py::test_replaced_parameter_is_named_in_any_case`
 - **Failed attempts:** None.

@@ -5,5 +5,5 @@
 - **Cause:** PyYAML quotes by other rules than the product's reader applies.
 - **Fix:** The node reads its YAML back, and returns JSON if that differs. `approve_policy` sends the text unchanged.
 - **Cost:** None.
-- **Test:** `tests/unit/model/test_written_values.py::test_text_of_a_policy_parses_to_that_policy`
+- **Test:** `tests/unit/contracts/test_written_values.py::test_text_of_a_policy_parses_to_that_policy`
 - **Failed attempts:** None.

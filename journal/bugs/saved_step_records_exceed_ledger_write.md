@@ -6,5 +6,5 @@
 - **Fix:** A step whose record does not fit is not saved, and the next sweep deletes its pieces.
 - **Cost:** Later runs recompute such a step.
 - **Test:**
-  `tests/integration/consent/test_reused_rows.py::test_run_is_delivered_if_the_records_of_its_steps_exceed_one_ledger_write`
+  `tests/integration/escrow/test_reused_rows.py::test_run_is_delivered_if_the_records_of_its_steps_exceed_one_ledger_write`
 - **Failed attempts:** None.

@@ -1,7 +1,7 @@
 # A test of shared cells depended on random part ids
 
 - **Found by:** CI, twice.
-- **Symptom:** `tests/integration/consent/test_shared_cells.py` failed intermittently. After the cells on two escrow nodes were damaged, the
+- **Symptom:** `tests/integration/escrow/test_shared_cells.py` failed intermittently. After the cells on two escrow nodes were damaged, the
   released bytes rose by 45%, where the test asserts over 50%.
 - **Cause:** Random part ids decide each part's escrow node. The test damaged only the first owner's cells, and that owner could have
   just one small part on the two other nodes.

@@ -5,5 +5,5 @@
 - **Cause:** Starvation was noticed only when an output arrived.
 - **Fix:** A periodic check moves a stream whose first task has had no output for 60 s to the ordinary scanners.
 - **Cost:** Its running tasks start again, once.
-- **Test:** `tests/unit/engine/test_transfer_stalls.py`
+- **Test:** `tests/unit/owner/test_transfer_stalls.py`
 - **Failed attempts:** None.

@@ -5,5 +5,5 @@
 - **Cause:** `str` calls the subclass's `__str__`.
 - **Fix:** Parameters, text fields, revocation scopes and query parameters use the string's own characters.
 - **Cost:** None.
-- **Test:** `tests/unit/model/test_written_values.py::test_member_of_a_string_enum_is_its_text`
+- **Test:** `tests/unit/contracts/test_written_values.py::test_member_of_a_string_enum_is_its_text`
 - **Failed attempts:** None.

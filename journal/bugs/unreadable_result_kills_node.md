@@ -6,5 +6,5 @@
 - **Fix:** They are read with `pread`. A failed read of a result makes the node verify its copy, and replace it from a
   peer. An unreadable file counts as corrupt.
 - **Cost:** One more copy of each record; not measured.
-- **Test:** `tests/unit/engine/test_unreadable_objects.py`
+- **Test:** `tests/unit/escrow/test_unreadable_objects.py`
 - **Failed attempts:** None.

@@ -5,5 +5,5 @@
 - **Cause:** The worker mapped the file, and ended with SIGBUS three times.
 - **Fix:** Stored objects are read with `pread`, so the step counts as damaged and is computed again.
 - **Cost:** One more copy of each record; not measured.
-- **Test:** `tests/unit/engine/test_unreadable_objects.py`
+- **Test:** `tests/unit/escrow/test_unreadable_objects.py`
 - **Failed attempts:** None.

@@ -19,10 +19,10 @@ if TYPE_CHECKING:
     from consentry.client.notebook import RunStatus as RunStatus
     from consentry.client.profile import Profile as Profile
     from consentry.client.runs import AsyncRun as AsyncRun
-    from consentry.model.contract import Conditions as Conditions
     from consentry.model.errors import *  # noqa: F403
     from consentry.model.functions import FunctionContext as FunctionContext
     from consentry.model.functions import contract_function as contract_function
+    from consentry.wire.contract import Conditions as Conditions
 
 _EXPORTS = {
     "client.asynchronous": ("AsyncClient", "connect_async"),

@@ -11,8 +11,8 @@ from random import Random
 
 import duckdb
 
+from consentry.dialect.database import format_query, parse_statements
 from consentry.model.errors import InvalidContractError, RefusedError
-from consentry.planner.database import format_query, parse_statements
 from tests.differential.datasets import describe_tables, write_parts, write_stored_parts
 from tests.differential.flows import write_changed_parts
 from tests.differential.queries import QueryGenerator, Statement

@@ -12,18 +12,11 @@ from random import Random
 import pyarrow
 from msgspec.structs import replace
 
-from consentry.engine import database
-from consentry.engine.encryption import ObjectReader
-from consentry.engine.interface import JoinKeys, KeyFilter, Scan
-from consentry.engine.jobs import may_fail_in_rewrite
-from consentry.engine.messages import ComputeRequest, InputPart, ObjectFile, SegmentFile
-from consentry.engine.worker import compute
-from consentry.engine.worker.scans import collect_keys, iter_segments
-from consentry.model.contract import Conditions
-from consentry.model.description import is_data_failure
-from consentry.model.errors import RefusedError
-from consentry.model.parameters import create_parameters
-from consentry.model.plan import (
+from consentry.contracts.description import is_data_failure
+from consentry.contracts.parameters import create_parameters
+from consentry.escrow.compute import worker as compute
+from consentry.escrow.compute.runner import may_fail_in_rewrite
+from consentry.ir.plan import (
     FormRequest,
     GroupGuard,
     PlanRequest,
@@ -32,14 +25,21 @@ from consentry.model.plan import (
     TableSchema,
     format_filtered_sql,
 )
-from consentry.model.stages import StepSize
+from consentry.ir.stages import StepSize
+from consentry.model.errors import RefusedError
+from consentry.owner.scan.evaluation import collect_keys, iter_segments
 from consentry.planner import api
+from consentry.wire.contract import Conditions
+from consentry.workers import database
+from consentry.workers.encryption import ObjectReader
+from consentry.workers.interface import JoinKeys, KeyFilter, Scan
+from consentry.workers.messages import ComputeRequest, InputPart, ObjectFile, SegmentFile
 from tests.differential.datasets import OWNERS
 from tests.differential.flows import Flow, Run
 from tests.differential.reference import is_value_error
 from tests.differential.stages import StageRunner
-from tests.integration.engine.harness import create_part_files, describe_part
-from tests.unit.planner.stage_execution import plan_stages
+from tests.support.engine import create_part_files, describe_part
+from tests.support.planner.stage_execution import plan_stages
 
 _MEMORY_BYTES = 1 << 30
 _FRAGMENT_BYTE_COUNTS = ([1 << 34], [1 << 34, 1 << 29, 1 << 22, 1 << 10])  # One list per plan

@@ -3,8 +3,8 @@
 import re
 from dataclasses import replace
 
-from consentry.planner.database import SqlError, format_query, parse_statements
-from consentry.planner.syntax import iter_nodes
+from consentry.dialect.database import SqlError, format_query, parse_statements
+from consentry.dialect.syntax import iter_nodes
 from tests.differential.queries import Statement
 from tests.differential.reference import QUERY_ERRORS, select_parameters
 

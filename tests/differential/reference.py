@@ -22,7 +22,7 @@ ORDER_COUNT = 8
 SUM_OVERFLOW_MESSAGE = "Overflow in HUGEINT addition"
 # These give the largest running sums of the one column that can reach 128 bits.
 _SORTED_ORDERS = {ORDER_COUNT: "decimal38", ORDER_COUNT + 1: "decimal38 DESC"}
-# They return wrong rows; see `consentry.engine.database`. Every result is also compared with that
+# They return wrong rows; see `consentry.workers.database`. Every result is also compared with that
 # of the reference without any optimizer.
 _DEFECTIVE_OPTIMIZERS = (
     "statistics_propagation",

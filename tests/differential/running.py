@@ -16,8 +16,8 @@ from consentry.node.config import CONFIG_FILE_NAME
 from tests.differential.datasets import OWNERS
 from tests.differential.flows import Flow, Run
 from tests.differential.in_process import InProcessTarget, describe_table
-from tests.integration.consent.helpers import create_policy, list_releases, wait_until
-from tests.integration.engine.harness import describe_part
+from tests.support.alliances import create_policy, list_releases, wait_until
+from tests.support.engine import describe_part
 
 _ESCROW = "bank_04"
 # Escrows that divide most inputs from small and from large tables into buckets

@@ -4,9 +4,15 @@ import os
 import tempfile
 from collections import defaultdict
 
-from consentry.engine import database
-from consentry.engine.interface import BucketHash, Relation, Scan, StageTask
-from consentry.engine.messages import (
+from consentry.escrow.compute.stages import compute_task
+from consentry.escrow.compute.task_shares import SHARE_COUNT_MAX, list_divisions
+from consentry.ir.plan import Plan
+from consentry.ir.stages import format_fragment_hash
+from consentry.owner.scan.evaluation import iter_bucket_segments
+from consentry.wire.contract import Conditions
+from consentry.workers import database
+from consentry.workers.interface import BucketHash, Relation, Scan, StageTask
+from consentry.workers.messages import (
     BucketSegment,
     ComputeRequest,
     InputPart,
@@ -14,12 +20,6 @@ from consentry.engine.messages import (
     TaskRequest,
     group_by_bucket,
 )
-from consentry.engine.task_shares import SHARE_COUNT_MAX, list_divisions
-from consentry.engine.worker.scans import iter_bucket_segments
-from consentry.engine.worker.stages import compute_task
-from consentry.model.contract import Conditions
-from consentry.model.plan import Plan
-from consentry.model.stages import format_fragment_hash
 from tests.differential.datasets import OWNERS
 
 

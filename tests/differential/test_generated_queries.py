@@ -19,7 +19,7 @@ from tests.differential.queries import Statement
 from tests.differential.reference import Reference, find_difference
 from tests.differential.running import AllianceTarget, run_alliance
 from tests.differential.workers import Worker
-from tests.integration.consent.helpers import TIMEOUT_SECONDS, create_contract, wait_for_review
+from tests.support.alliances import TIMEOUT_SECONDS, create_contract, wait_for_review
 
 LARGE_DATASET_SEED = 9 * SEEDS_PER_DATASET
 MODES = {"plain", "partitioned", "shared keys", "saving", "reuse", "changed cells", "optimizer off"}

@@ -5,8 +5,8 @@ from functools import partial
 import duckdb
 import pytest
 
-from consentry.engine.worker import compute
-from consentry.engine.worker.session import open_session
+from consentry.escrow.compute import worker as compute
+from consentry.escrow.compute.session import open_session
 from consentry.model.errors import RefusedError
 from tests.differential.datasets import OWNERS
 from tests.differential.in_process import InProcessTarget

@@ -3,7 +3,7 @@
 import duckdb
 import pytest
 
-from consentry.engine.worker import compute
+from consentry.escrow.compute import worker as compute
 from consentry.model.errors import InvalidContractError, RefusedError
 from tests.differential.datasets import OWNERS
 from tests.differential.in_process import InProcessTarget

@@ -18,7 +18,7 @@ from tests.faults.scenarios import (
     revoke_contract,
     submit_analysis,
 )
-from tests.integration.console.actions import click, download_file
+from tests.support.console import click, download_file
 
 GATEWAY = f"{REQUESTER}/0"
 LARGE_OWNER = "bank_05"

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from consentry import connect
 from consentry.client.profile import load_profile
-from consentry.ledger.paxos import ABANDONED_SECONDS
+from consentry.ledger.replication.paxos import ABANDONED_SECONDS
 from consentry.model.errors import AuthenticationError, InvalidContractError, NotFoundError
 from tests.faults.harness.proposal import REVIEW_PURPOSE
 from tests.faults.harness.users import repeat_call

@@ -4,7 +4,7 @@ import subprocess
 import sys
 from contextlib import ExitStack
 
-from tests.integration.consent.helpers import create_contract, create_policy, wait_until
+from tests.support.alliances import create_contract, create_policy, wait_until
 
 # A seccomp filter makes landlock_create_ruleset(2) fail with ENOSYS, also in child processes.
 RUN_WITHOUT_LANDLOCK = """

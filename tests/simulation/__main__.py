@@ -8,8 +8,8 @@ from functools import partial
 
 import click
 
-from tests.simulation.mutation import Mutation, apply_mutation
-from tests.simulation.runner import (
+from tests.support.simulator.mutation import Mutation, apply_mutation
+from tests.support.simulator.runner import (
     LEVELS,
     Summary,
     find_violation,

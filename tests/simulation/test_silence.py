@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from consentry.runtime.overload import confirm_silence
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.runner import run_simulation
 
 
 @pytest.mark.parametrize(("silent_seconds", "is_expected"), [(0.4, False), (4.0, True)])

@@ -25,7 +25,7 @@ from consentry.model.text import escape_control_characters, escape_formula
 
 if TYPE_CHECKING:
     from consentry.client.audit_verification import ExportReport, ReleaseTrace
-    from consentry.model.views import AuditRecord
+    from consentry.wire.views import AuditRecord
 
 _DEFAULT_LIMIT = 100
 _TERM_NAMES = ("title", "approved_by", "recipients", "parameters")

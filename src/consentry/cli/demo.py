@@ -31,7 +31,7 @@ from consentry.devtools.demo import (
 from consentry.devtools.processes import wait_until
 from consentry.devtools.synthetic.patterns import plant_patterns
 from consentry.model.errors import ConsentryError, RefusedError
-from consentry.model.views import AuditRecord
+from consentry.wire.views import AuditRecord
 
 REQUESTER = "bank_01"
 REVIEWING_OWNER = "bank_03"

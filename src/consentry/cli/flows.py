@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 from consentry.cli.common import print_line
 
 if TYPE_CHECKING:
-    from consentry.model.views import Flow
+    from consentry.wire.views import Flow
 
 
 def print_flows(

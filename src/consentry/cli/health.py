@@ -15,7 +15,7 @@ from consentry.cli.common import (
 )
 
 if TYPE_CHECKING:
-    from consentry.model.api import NodeHealth
+    from consentry.wire.api import NodeHealth
 
 
 @click.command(cls=Command)

@@ -15,7 +15,7 @@ from consentry.cli.common import (
 )
 
 if TYPE_CHECKING:
-    from consentry.model.holds import HoldStatus
+    from consentry.wire.holds import HoldStatus
 
 
 @click.group(cls=Group, invoke_without_command=True)

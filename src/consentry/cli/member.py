@@ -44,9 +44,9 @@ def init(
 ) -> None:
     """Create a member in DIRECTORY: its authority, nodes, public file and first admin."""
     from consentry.client.profile import Profile, write_profile
+    from consentry.contracts.validation import MEMBER, USER
     from consentry.model.files import sync_tree
     from consentry.model.membership import compute_member_fingerprint
-    from consentry.model.validation import MEMBER, USER
     from consentry.node.authentication import create_bootstrap_tokens
     from consentry.node.member_directory import MemberDirectory
 

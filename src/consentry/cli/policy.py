@@ -11,7 +11,7 @@ from consentry.cli.common import Group, connect, print_line, print_result
 if TYPE_CHECKING:
     from consentry.client.blocking import Client
     from consentry.client.documents import Document
-    from consentry.model.api import PolicyPreview
+    from consentry.wire.api import PolicyPreview
 
 _file_argument = click.argument("file", type=click.Path(path_type=Path))
 _yes_option = click.option("--yes", "is_confirmed", is_flag=True, help="Apply without a preview.")

@@ -19,7 +19,7 @@ from consentry.cli.common import (
 from consentry.cli.flows import print_flows
 
 if TYPE_CHECKING:
-    from consentry.model.views import ContractInfo
+    from consentry.wire.views import ContractInfo
 
 _contract_ids_argument = click.argument(
     "contract_ids", metavar="CONTRACT_ID...", nargs=-1, required=True

@@ -20,7 +20,7 @@ from consentry.cli.common import (
 )
 
 if TYPE_CHECKING:
-    from consentry.model.views import RevocationPreview, RevocationStatus
+    from consentry.wire.views import RevocationPreview, RevocationStatus
 
 _SCOPE_OPTIONS = (
     click.option("--contract", "--contract-id", "contract_id", metavar="ID", help="One contract."),

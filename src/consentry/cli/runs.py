@@ -35,8 +35,8 @@ if TYPE_CHECKING:
 
     from consentry.client.blocking import Run
     from consentry.client.session import Deadline
-    from consentry.model.contract import ContractDraft
-    from consentry.model.views import Explanation, RunStatus
+    from consentry.wire.contract import ContractDraft
+    from consentry.wire.views import Explanation, RunStatus
 
 PROGRESS_INTERVAL_SECONDS = 0.5
 TRANSFER_TIMEOUT_SECONDS = 60.0
@@ -60,7 +60,7 @@ def _parse_parameters(_context: click.Context, _option: object, texts: tuple[str
 
 def _load_values(texts: dict[str, str]) -> dict[str, Any]:
     """Read each value as a contract file's `parameters` would be read."""
-    from consentry.model.drafts import parse_parameter
+    from consentry.contracts.drafts import parse_parameter
 
     return {name: parse_parameter(name, text) for name, text in texts.items()}
 

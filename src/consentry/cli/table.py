@@ -23,8 +23,8 @@ from consentry.cli.common import (
 
 if TYPE_CHECKING:
     from consentry.client.loading.options import LoadProgress, ProgressCallback
-    from consentry.model.storage import TableInfo
-    from consentry.model.tables import LoadMode, TableChange
+    from consentry.contracts.table_rules import LoadMode, TableChange
+    from consentry.wire.storage import TableInfo
 
 
 def _parse_assignments(

@@ -19,8 +19,8 @@ from consentry.cli.common import (
 )
 
 if TYPE_CHECKING:
-    from consentry.model.api import TokenInfo
     from consentry.model.identity import Role
+    from consentry.wire.api import TokenInfo
 
 
 @click.command(cls=Command)
@@ -104,7 +104,7 @@ def recover(directory: Path, user: str) -> None:
 
     It works on all of the member's nodes once that node has restarted.
     """
-    from consentry.model.validation import USER
+    from consentry.contracts.validation import USER
     from consentry.node.authentication import create_bootstrap_tokens
     from consentry.node.config import load_config
 

@@ -5,9 +5,9 @@ from collections.abc import Iterable
 
 from consentry.client.endpoint import Endpoint
 from consentry.client.session import ClientBase, quote
-from consentry.model.api import IssuedToken, NodeHealth, TokenInfo, TokenRequest, UserInfo
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import Role
+from consentry.wire.api import IssuedToken, NodeHealth, TokenInfo, TokenRequest, UserInfo
 
 HEALTH_TIMEOUT_SECONDS = 4.0
 

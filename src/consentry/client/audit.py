@@ -10,7 +10,7 @@ from consentry.client.endpoint import Endpoint
 from consentry.client.files import replace_file
 from consentry.client.session import ClientBase
 from consentry.client.worker_threads import run_in_thread
-from consentry.model.views import AuditRecord
+from consentry.wire.views import AuditRecord
 
 
 class AuditMethods(ClientBase):

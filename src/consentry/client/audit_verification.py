@@ -10,7 +10,10 @@ from typing import BinaryIO, TypeVar
 import msgspec
 from msgspec import Raw, Struct
 
-from consentry.model.audit_export import (
+from consentry.model.encoding import decode
+from consentry.model.errors import ConsentryError, PermissionDeniedError
+from consentry.model.identity import MemberInfo, Roster
+from consentry.wire.audit_export import (
     EXPORT_FORMAT_VERSION,
     EvidenceLine,
     ExportLine,
@@ -20,12 +23,9 @@ from consentry.model.audit_export import (
     SealLine,
     compute_line_hash,
 )
-from consentry.model.consent import Attempt, Permit, get_permitted_snapshots
-from consentry.model.contract import Contract, is_recipient
-from consentry.model.encoding import decode
-from consentry.model.errors import ConsentryError, PermissionDeniedError
-from consentry.model.identity import MemberInfo, Roster
-from consentry.model.records import (
+from consentry.wire.consent import Attempt, Permit, get_permitted_snapshots
+from consentry.wire.contract import Contract, is_recipient
+from consentry.wire.records import (
     TARGET_SIZE_PREFIX,
     DecisionRecord,
     PermitRecord,
@@ -34,7 +34,7 @@ from consentry.model.records import (
     ReleaseRecord,
     get_sequence_key,
 )
-from consentry.model.signing import DocumentT, Signed, verify_signature
+from consentry.wire.signing import DocumentT, Signed, verify_signature
 
 ValueT = TypeVar("ValueT", bound=Struct)
 # With the names of those who approved for the exporter, and the snapshots that it permitted

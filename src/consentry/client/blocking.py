@@ -16,7 +16,7 @@ from consentry.client.threads import (
     wrap_coroutine,
     wrap_iterator,
 )
-from consentry.model.views import RunState
+from consentry.wire.views import RunState
 
 
 class Run(BlockingWrapper):

@@ -7,18 +7,7 @@ from typing import Any, TypedDict, Unpack
 from consentry.client.documents import Document, check_policy_base, encode_policy
 from consentry.client.endpoint import Endpoint
 from consentry.client.session import ClientBase, Deadline, Listing, quote
-from consentry.model.api import (
-    ApproveRequest,
-    PolicyInfo,
-    PolicyPreview,
-    PolicyProposalInfo,
-    ReinstateRequest,
-    RejectRequest,
-    RevokeRequest,
-)
-from consentry.model.consent import Scope, ScopeKind
-from consentry.model.contract import Conditions
-from consentry.model.drafts import parse_conditions
+from consentry.contracts.drafts import parse_conditions
 from consentry.model.errors import (
     ConflictError,
     InvalidRequestError,
@@ -27,7 +16,18 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.text import convert_to_text
-from consentry.model.views import ContractInfo, Holding, RevocationPreview, RevocationStatus
+from consentry.wire.api import (
+    ApproveRequest,
+    PolicyInfo,
+    PolicyPreview,
+    PolicyProposalInfo,
+    ReinstateRequest,
+    RejectRequest,
+    RevokeRequest,
+)
+from consentry.wire.consent import Scope, ScopeKind
+from consentry.wire.contract import Conditions
+from consentry.wire.views import ContractInfo, Holding, RevocationPreview, RevocationStatus
 
 # A node that cannot record a revocation within this time loses it to the next node.
 REVOKE_WAIT_SECONDS_MAX = 2.0

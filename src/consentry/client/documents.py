@@ -7,10 +7,9 @@ from typing import Any
 
 import msgspec
 
-from consentry.model.api import PolicyInfo
-from consentry.model.contract import ContractDraft
+from consentry.contracts.drafts import draft_to_document, load_draft, parse_draft
+from consentry.contracts.repetition import format_compact_draft
 from consentry.model.documents import DOCUMENT_BYTES_MAX, load_document, reraise_as
-from consentry.model.drafts import draft_to_document, load_draft, parse_draft
 from consentry.model.errors import (
     ConflictError,
     InvalidContractError,
@@ -18,7 +17,8 @@ from consentry.model.errors import (
     InvalidRequestError,
 )
 from consentry.model.policy_version_line import find_base_version
-from consentry.model.repetition import format_compact_draft
+from consentry.wire.api import PolicyInfo
+from consentry.wire.contract import ContractDraft
 
 Contract = ContractDraft
 

@@ -8,10 +8,10 @@ from typing import Any, TypeVar
 import aiohttp
 import msgspec
 
-from consentry.model.api import ErrorResponse
 from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.model.text import convert_to_text
 from consentry.runtime.overload import DecayingPeak, SilenceCounter
+from consentry.wire.api import ErrorResponse
 
 ResponseT = TypeVar("ResponseT")
 

@@ -6,7 +6,7 @@ import pyarrow
 from pyarrow import types
 
 from consentry.client.unique_names import make_unique
-from consentry.model.arrow_trees import iter_arrays
+from consentry.columnar.arrow_trees import iter_arrays
 from consentry.model.errors import InvalidRequestError
 
 _MICROSECONDS_PER_DAY = 86_400_000_000

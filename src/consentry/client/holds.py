@@ -2,7 +2,7 @@
 
 from consentry.client.session import ClientBase
 from consentry.model.errors import ConflictError
-from consentry.model.holds import EndHoldRequest, HoldStatus
+from consentry.wire.holds import EndHoldRequest, HoldStatus
 
 
 class HoldMethods(ClientBase):

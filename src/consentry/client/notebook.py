@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 from html import escape
 
 from consentry.client.presentation import describe_status, draw_flows
-from consentry.model import views
+from consentry.wire import views
 
 
 class RunStatus(views.RunStatus, frozen=True, kw_only=True):

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from consentry.model.views import Flow, RunStatus
+from consentry.wire.views import Flow, RunStatus
 
 
 def describe_status(status: RunStatus) -> dict[str, str]:

@@ -174,7 +174,7 @@ def _read_table(data: bytearray) -> "pyarrow.Table":
 
 
 def _read_batch(reader: "pyarrow.RecordBatchReader") -> "pyarrow.RecordBatch | None":
-    from consentry.model.arrow import validate_batch
+    from consentry.columnar.validation import validate_batch
 
     batch = next(reader, None)
     if batch is not None:

@@ -9,11 +9,11 @@ from consentry.client.documents import Contract, Document, encode_contract, repl
 from consentry.client.endpoint import Endpoint
 from consentry.client.notebook import Explanation, RunStatus
 from consentry.client.session import ClientBase, Deadline, Listing, Session, quote
+from consentry.contracts.parameters import resolve_type_tags
 from consentry.model.errors import NotFoundError, PermissionDeniedError
 from consentry.model.membership import RosterView
-from consentry.model.parameters import resolve_type_tags
-from consentry.model.storage import Catalog
-from consentry.model.views import RunState
+from consentry.wire.storage import Catalog
+from consentry.wire.views import RunState
 
 if TYPE_CHECKING:
     import pyarrow

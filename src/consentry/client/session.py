@@ -17,7 +17,6 @@ import aiohttp
 
 from consentry.client.endpoint import Endpoint, NodeFaultError, Query
 from consentry.client.profile import Profile
-from consentry.model.api import PAGE_SIZE_MAX, REQUEST_ID_HEADER, Page
 from consentry.model.errors import (
     AuthenticationError,
     ConsentryError,
@@ -25,9 +24,10 @@ from consentry.model.errors import (
     OverloadedError,
     UnavailableError,
 )
-from consentry.model.tasks import Backoff
 from consentry.model.tls import create_tls_context
 from consentry.runtime.overload import SilenceCounter, confirm_silence
+from consentry.runtime.tasks import Backoff
+from consentry.wire.api import PAGE_SIZE_MAX, REQUEST_ID_HEADER, Page
 
 ResultT = TypeVar("ResultT")
 

@@ -3,21 +3,21 @@
 import asyncio
 from collections.abc import Sequence
 
+from consentry.consent.approval.policies import Policies
 from consentry.consent.messages import (
     CATALOG_LIFETIME_SECONDS,
     GetCatalog,
     InvalidateCatalog,
     RefreshCatalog,
 )
-from consentry.consent.policies import Policies
 from consentry.consent.resources import Resources
 from consentry.consent.scopes import get_generation
-from consentry.model.consent import MEMBER_SCOPE_KINDS, Scope
 from consentry.model.identity import NodeId
-from consentry.model.records import get_scope_kind_prefix, get_scope_prefix
-from consentry.model.storage import Catalog, PublishedTable
-from consentry.model.tasks import wait_for_first
+from consentry.runtime.tasks import wait_for_first
 from consentry.transport.interface import Peer, Request
+from consentry.wire.consent import MEMBER_SCOPE_KINDS, Scope
+from consentry.wire.records import get_scope_kind_prefix, get_scope_prefix
+from consentry.wire.storage import Catalog, PublishedTable
 
 
 class CatalogPublisher:

@@ -5,20 +5,20 @@ from dataclasses import dataclass
 
 from consentry.consent.plans import Plans
 from consentry.consent.resources import Resources
+from consentry.contracts.drafts import validate_contract
 from consentry.ledger.interface import CLOSED_PREFIX, Record
-from consentry.model.contract import Contract
-from consentry.model.drafts import validate_contract
 from consentry.model.encoding import decode
 from consentry.model.errors import (
     InvalidContractError,
     NotFoundError,
     PermissionDeniedError,
 )
-from consentry.model.records import CONTRACT_TOPIC
-from consentry.model.runs import RunRecord, get_run_key
-from consentry.model.signing import Signed
 from consentry.protocol.issuing import check_members
 from consentry.runtime.cache import LruCache
+from consentry.wire.contract import Contract
+from consentry.wire.records import CONTRACT_TOPIC
+from consentry.wire.runs import RunRecord, get_run_key
+from consentry.wire.signing import Signed
 
 CONTRACT_BYTES_MAX = 2 * 1024 * 1024
 _CACHE_SIZE = 512

@@ -5,19 +5,19 @@ from typing import Annotated, ClassVar
 from msgspec import Meta, Struct
 
 from consentry.consent.streams import StreamRequest
-from consentry.engine.interface import JoinKeys
-from consentry.model.api import PAGE_SIZE_MAX
-from consentry.model.consent import Attempt, FenceReceipt
+from consentry.contracts.validation import NAME_COUNT_MAX
+from consentry.ir.stages import FragmentLayout
 from consentry.model.identity import NodeId
-from consentry.model.records import PermitSet
-from consentry.model.retention import CellSet
-from consentry.model.runs import ResultReference
-from consentry.model.signing import Signed
-from consentry.model.stages import FragmentLayout
-from consentry.model.storage import Catalog
-from consentry.model.validation import NAME_COUNT_MAX
-from consentry.model.views import ExpectedDecision, Holding
 from consentry.transport.interface import Lane, Request
+from consentry.wire.api import PAGE_SIZE_MAX
+from consentry.wire.consent import Attempt, FenceReceipt
+from consentry.wire.records import PermitSet
+from consentry.wire.retention import CellSet
+from consentry.wire.runs import ResultReference
+from consentry.wire.signing import Signed
+from consentry.wire.storage import Catalog
+from consentry.wire.views import ExpectedDecision, Holding
+from consentry.workers.interface import JoinKeys
 
 CATALOG_LIFETIME_SECONDS = 30.0
 ATTEMPT_COUNT_MAX = 256  # Per request

@@ -7,15 +7,15 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from consentry.consent.resources import Resources
-from consentry.model.contract import Contract
+from consentry.ir.plan import ColumnUsage, ContainedPlan, Plan
 from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import InvalidContractError, OverloadedError
-from consentry.model.flows import Flows
-from consentry.model.plan import ColumnUsage, ContainedPlan, Plan
 from consentry.model.version import VERSION
 from consentry.protocol.containment import add_new_uses, find_excess, find_new_uses
 from consentry.runtime.cache import LruCache
 from consentry.runtime.priority import attribute_work
+from consentry.wire.contract import Contract
+from consentry.wire.flows import Flows
 
 _CACHE_SIZE = 512
 _PLANS_PER_REQUESTER_MAX = 4  # At once, so that one member cannot fill the planners' queue

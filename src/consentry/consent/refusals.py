@@ -1,7 +1,7 @@
 """Checks a contract's expiry against the node's clock."""
 
-from consentry.model.environment import Environment
 from consentry.protocol.approving import check_unexpired
+from consentry.runtime.environment import Environment
 
 
 def check_expiry(environment: Environment, expires_at: float) -> None:

@@ -6,21 +6,21 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property
 
-from consentry.consent.hold import Hold
+from consentry.consent.rollback.hold import Hold
 from consentry.consent.streams import StreamRouter
-from consentry.engine.interface import Engine
 from consentry.ledger.confirmed_time import ConfirmedTime
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import encode
-from consentry.model.environment import Environment
 from consentry.model.errors import ConsentryError
 from consentry.model.identity import NodeId
-from consentry.model.rate_limit import RateLimiter
-from consentry.model.signing import Signer
-from consentry.model.tasks import TaskSet, gather_or_cancel
+from consentry.runtime.environment import Environment
+from consentry.runtime.rate_limit import RateLimiter
+from consentry.runtime.tasks import TaskSet, gather_or_cancel
 from consentry.tables.interface import BlobStore, Tables
 from consentry.transport.hedging import call_member
 from consentry.transport.interface import Request, ResponseT, Transport
+from consentry.wire.signing import Signer
+from consentry.workers.interface import Engine
 
 # A page occupies the event loop for a few milliseconds.
 _PAGE_SIZE = 250

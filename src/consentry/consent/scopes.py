@@ -1,11 +1,11 @@
 """The revocation scopes of an approval, and their generations."""
 
 from consentry.ledger.interface import Record
-from consentry.model.consent import Scope
-from consentry.model.contract import Contract
 from consentry.model.encoding import decode
-from consentry.model.records import ScopeGeneration, ScopeRecord
 from consentry.policy.evaluation import Evaluation
+from consentry.wire.consent import Scope
+from consentry.wire.contract import Contract
+from consentry.wire.records import ScopeGeneration, ScopeRecord
 
 SCOPE_PREFIX = "scope/"
 

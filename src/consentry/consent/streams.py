@@ -5,11 +5,11 @@ from typing import Any, TypeVar
 
 from msgspec import Struct
 
-from consentry.engine.interface import Engine, OutgoingStream
 from consentry.model.encoding import decode
 from consentry.model.errors import InvalidRequestError, UnavailableError
 from consentry.runtime.pacing import Pacer
 from consentry.transport.dispatch import DECODE_ERRORS
+from consentry.workers.interface import Engine, OutgoingStream
 
 RequestT = TypeVar("RequestT", bound="StreamRequest")
 

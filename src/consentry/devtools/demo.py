@@ -5,7 +5,7 @@ from typing import Any
 from consentry.client.blocking import Client
 from consentry.devtools.preparation import DEFAULT_POLICY
 from consentry.devtools.processes import wait_until
-from consentry.model.views import ContractInfo
+from consentry.wire.views import ContractInfo
 
 TIMEOUT_SECONDS = 120.0
 

@@ -19,9 +19,9 @@ from pathlib import Path
 from typing import NoReturn
 
 from consentry.devtools.processes import LOG_FILE_NAME, get_start_ticks
-from consentry.engine.template import Template, start_template
 from consentry.model.tls import create_tls_context
 from consentry.node.process import run_node
+from consentry.workers.fork_server import Template, start_template
 
 _PR_SET_CHILD_SUBREAPER = 36
 _NODES_PER_TEMPLATE = 16

@@ -1,1 +1,1 @@
-"""Worker processes: scans, streams and sandboxed computation."""
+"""Assembles the production `Engine`, and is the entry point of its workers."""

@@ -5,9 +5,9 @@ from collections.abc import Awaitable, Callable
 from typing import Any
 
 from consentry.model.encoding import encode
-from consentry.model.tasks import TaskSet
 from consentry.runtime.cache import LruCache
 from consentry.runtime.task_index import TaskIndex
+from consentry.runtime.tasks import TaskSet
 
 
 class Memo:

@@ -5,10 +5,10 @@ from collections import Counter
 from functools import partial
 from typing import Any
 
-from consentry.engine.pools import ExclusivePool, WorkerFactory
-from consentry.engine.workers import WORKER_FAILURE_COUNT_MAX, WorkerFailedError, retry_if_hung
 from consentry.model.errors import InvalidContractError, OverloadedError
 from consentry.runtime.priority import Priority, PrioritySemaphore, get_current_requester
+from consentry.workers.handle import WORKER_FAILURE_COUNT_MAX, WorkerFailedError, retry_if_hung
+from consentry.workers.pools import ExclusivePool, WorkerFactory
 
 _WORKERS_PER_LANE = 2
 _CALL_COUNT_MAX = 1024

@@ -5,31 +5,15 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any, TypeVar, cast
 
-from consentry.engine.cell_store import FileCellStore
-from consentry.engine.config import EngineConfig
-from consentry.engine.encryption import ObjectReader
-from consentry.engine.incoming import StreamClient
-from consentry.engine.interface import JoinKeys, OutgoingStream, Scan, Workspace
-from consentry.engine.jobs import JobRunner
+from consentry.contracts.draft_checks import DraftChecks
 from consentry.engine.memo import Memo
-from consentry.engine.messages import StreamSettings
-from consentry.engine.object_files import open_object_files
-from consentry.engine.outgoing import StreamServer
 from consentry.engine.planners import Planners
-from consentry.engine.pools import ExclusivePool
-from consentry.engine.scanners import Scanners
-from consentry.engine.spawner import Spawner
-from consentry.engine.step_store import FileStepStore
-from consentry.engine.supervisor import Supervisor
-from consentry.engine.template import Template
-from consentry.engine.workers import Worker
 from consentry.engine.workspace import AttemptWorkspace
-from consentry.model.draft_checks import DraftChecks
-from consentry.model.encoding import encode
-from consentry.model.environment import Environment
-from consentry.model.errors import InvalidRequestError, UnavailableError
-from consentry.model.identity import NodeId
-from consentry.model.plan import (
+from consentry.escrow.compute.runner import JobRunner
+from consentry.escrow.store.cell_store import FileCellStore
+from consentry.escrow.store.object_files import open_object_files
+from consentry.escrow.store.step_store import FileStepStore
+from consentry.ir.plan import (
     Column,
     FormRequest,
     Parameter,
@@ -37,9 +21,25 @@ from consentry.model.plan import (
     PlanRequest,
     ReuseRequest,
 )
-from consentry.model.stages import FragmentKeys, StagePlan, StageRequest
-from consentry.model.storage import Blob
+from consentry.ir.stages import FragmentKeys, StagePlan, StageRequest
+from consentry.model.encoding import encode
+from consentry.model.errors import InvalidRequestError, UnavailableError
+from consentry.model.identity import NodeId
+from consentry.owner.scan.outgoing import StreamServer
+from consentry.owner.scan.scanners import Scanners
+from consentry.runtime.environment import Environment
 from consentry.runtime.priority import PrioritySemaphore
+from consentry.streams.incoming import StreamClient
+from consentry.wire.storage import Blob
+from consentry.workers.config import EngineConfig
+from consentry.workers.encryption import ObjectReader
+from consentry.workers.fork_server import Template
+from consentry.workers.handle import Worker
+from consentry.workers.interface import JoinKeys, OutgoingStream, Scan, Workspace
+from consentry.workers.messages import StreamSettings
+from consentry.workers.pools import ExclusivePool
+from consentry.workers.spawner import Spawner
+from consentry.workers.supervisor import Supervisor
 
 ResultT = TypeVar("ResultT")
 
@@ -225,7 +225,7 @@ class WorkerEngine:
     async def _create_planner(self) -> Worker:
         self._spawner.check_sandbox()
         worker = await self._spawner.spawn("planner")
-        return await self._spawner.prepare_worker(worker, "main:prepare_planner", ())
+        return await self._spawner.prepare_worker(worker, "engine.worker_main:prepare_planner", ())
 
     async def _create_sender(self) -> Worker:
         self._spawner.check_sandbox()
@@ -243,7 +243,7 @@ class WorkerEngine:
             str(self._config.key_file),
             self._members,
         )
-        worker.call("wire:configure_tls", (settings,), None).cancel()
+        worker.call("streams.protocol:configure_tls", (settings,), None).cancel()
         return worker
 
     def _apply_roster(self) -> None:

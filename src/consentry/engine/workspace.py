@@ -9,9 +9,14 @@ from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
 from itertools import count
 from typing import Any, TypeVar, cast
 
-from consentry.engine.cell_store import FileCellStore
-from consentry.engine.incoming import StreamClient
-from consentry.engine.interface import (
+from consentry.escrow.compute.runner import JobRunner
+from consentry.escrow.store.cell_store import FileCellStore
+from consentry.model.errors import UnavailableError
+from consentry.model.identity import NodeId
+from consentry.owner.scan.outgoing import Stream
+from consentry.runtime.priority import Priority
+from consentry.streams.incoming import StreamClient
+from consentry.workers.interface import (
     CellLoad,
     Job,
     JobOutput,
@@ -23,13 +28,8 @@ from consentry.engine.interface import (
     StageTask,
     TaskResult,
 )
-from consentry.engine.jobs import JobRunner
-from consentry.engine.messages import BucketSegment, InputPart, SegmentFile, group_by_bucket
-from consentry.engine.outgoing import Stream
-from consentry.engine.supervisor import Activity, Supervisor
-from consentry.model.errors import UnavailableError
-from consentry.model.identity import NodeId
-from consentry.runtime.priority import Priority
+from consentry.workers.messages import BucketSegment, InputPart, SegmentFile, group_by_bucket
+from consentry.workers.supervisor import Activity, Supervisor
 
 ResultT = TypeVar("ResultT")
 

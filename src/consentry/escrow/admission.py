@@ -8,12 +8,12 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 
-from consentry.engine.config import MEMORY_PER_INPUT_BYTE, get_small_input_bytes
-from consentry.model.contract import Contract
-from consentry.model.tasks import wait_for_first
-from consentry.model.views import Phase
 from consentry.runtime.priority import Priority, PrioritySemaphore
+from consentry.runtime.tasks import wait_for_first
 from consentry.runtime.timings import enter_phase
+from consentry.wire.contract import Contract
+from consentry.wire.views import Phase
+from consentry.workers.config import MEMORY_PER_INPUT_BYTE, get_small_input_bytes
 
 RETAINED_BYTES = 3 << 30
 

@@ -6,17 +6,17 @@ from dataclasses import dataclass
 from functools import partial, reduce
 from typing import TypeVar
 
-from consentry.consent.attempts import Attempts, HeldAttempt
 from consentry.consent.contracts import Contracts, SignedContract
+from consentry.consent.permits.attempts import Attempts, HeldAttempt
 from consentry.consent.resources import Resources
-from consentry.engine.interface import Workspace
 from consentry.escrow.messages import EXECUTION_TIMEOUT_SECONDS, ExecuteRun
-from consentry.model.consent import Snapshots
-from consentry.model.contract import Conditions
+from consentry.ir.plan import ContainedPlan
 from consentry.model.errors import UnavailableError
-from consentry.model.plan import ContainedPlan
-from consentry.model.tasks import gather_or_cancel
 from consentry.protocol.releasing import check_plan_ids
+from consentry.runtime.tasks import gather_or_cancel
+from consentry.wire.consent import Snapshots
+from consentry.wire.contract import Conditions
+from consentry.workers.interface import Workspace
 
 ResultT = TypeVar("ResultT")
 

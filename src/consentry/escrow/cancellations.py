@@ -7,8 +7,8 @@ from consentry.consent.contracts import SignedContract
 from consentry.consent.resources import Resources
 from consentry.escrow.messages import CancelRun
 from consentry.model.errors import RefusalReason, RefusedError
-from consentry.model.interruption import allow_interruption
 from consentry.runtime.cache import LruCache
+from consentry.runtime.interruption import allow_interruption
 from consentry.transport.interface import Peer
 
 _CACHE_SIZE = 4096

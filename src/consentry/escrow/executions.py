@@ -9,9 +9,9 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from consentry.consent.attempts import MemberUnavailableError
+from consentry.consent.approval.policies import Policies
 from consentry.consent.contracts import Contracts, SignedContract
-from consentry.consent.policies import Policies
+from consentry.consent.permits.attempts import MemberUnavailableError
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
 from consentry.escrow.attempts import AttemptStoppedError
@@ -28,7 +28,7 @@ from consentry.escrow.messages import (
     PreviewReuse,
     ReportWait,
 )
-from consentry.escrow.saved_steps import Reuse, SavedSteps
+from consentry.escrow.store.saved_steps import Reuse, SavedSteps
 from consentry.escrow.waits import PHASE_REASONS, get_wait_reason
 from consentry.model.errors import (
     NotFoundError,
@@ -38,10 +38,10 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import NodeId
-from consentry.model.tasks import wait_for_first
 from consentry.policy.document import matches_member
 from consentry.protocol.issuing import check_members
 from consentry.runtime.task_index import TaskIndex
+from consentry.runtime.tasks import wait_for_first
 from consentry.runtime.timings import Stopwatch
 from consentry.transport.hedging import hedge, wait_until_unreachable
 from consentry.transport.interface import Peer

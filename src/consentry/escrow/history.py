@@ -6,14 +6,14 @@ The lookups read only the local replica. A missed record costs one repetition on
 from collections.abc import Sequence
 
 from consentry.consent.resources import Resources
-from consentry.escrow.objects import get_result_key
+from consentry.escrow.store.objects import get_result_key
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.encoding import decode
 from consentry.model.errors import ConsentryError, ErrorInfo, RefusedError
 from consentry.model.identity import NodeId
-from consentry.model.records import get_sequence_key, get_sequence_number
-from consentry.model.runs import ResultReference
-from consentry.model.tasks import gather_or_cancel
+from consentry.runtime.tasks import gather_or_cancel
+from consentry.wire.records import get_sequence_key, get_sequence_number
+from consentry.wire.runs import ResultReference
 
 
 class RunHistory:

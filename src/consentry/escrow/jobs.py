@@ -6,38 +6,38 @@ from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import nullcontext
 from functools import partial
 
-from consentry.consent.attempts import notify_driver
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.messages import AnnounceResult
+from consentry.consent.permits.attempts import notify_driver
 from consentry.consent.resources import Resources
-from consentry.engine.interface import Job, JobOutput, Relation, StagedInput, count_input_bytes
+from consentry.contracts.description import is_data_failure
 from consentry.escrow.admission import Admission, Reservation, format_requester
 from consentry.escrow.attempts import AttemptRunner, Execution
+from consentry.escrow.fetch.input_fetcher import Stager
+from consentry.escrow.fetch.join_keys import list_key_flows
+from consentry.escrow.fetch.part_ranges import OwnerEstimate
+from consentry.escrow.fetch.reductions import stage_plan
 from consentry.escrow.history import RunHistory
-from consentry.escrow.join_keys import list_key_flows
 from consentry.escrow.messages import ExecuteRun
-from consentry.escrow.objects import StoredResult, check_retention
-from consentry.escrow.reductions import stage_plan
-from consentry.escrow.saved_steps import Reuse, SavedSteps
 from consentry.escrow.stages.coordination import compute_stages
-from consentry.escrow.stages.scheme import Scheme, create_scheme
+from consentry.escrow.stages.layout import Scheme, create_scheme
 from consentry.escrow.stages.sessions import Sessions
-from consentry.escrow.staging import Stager
-from consentry.escrow.step_access import StepAccess
-from consentry.escrow.step_deletions import StepDeletions
-from consentry.escrow.step_pieces import StepPieces
-from consentry.escrow.stripes import OwnerEstimate
+from consentry.escrow.store.objects import StoredResult, check_retention
+from consentry.escrow.store.saved_steps import Reuse, SavedSteps
+from consentry.escrow.store.step_access import StepAccess
+from consentry.escrow.store.step_deletions import StepDeletions
+from consentry.escrow.store.step_pieces import StepPieces
+from consentry.ir.plan import Plan
 from consentry.ledger.interface import Record
 from consentry.ledger.messages import MESSAGE_BYTES_MAX
-from consentry.model.description import is_data_failure
 from consentry.model.errors import ConflictError, RefusedError, UnavailableError
-from consentry.model.flows import Flows
-from consentry.model.plan import Plan
-from consentry.model.runs import ResultReference
-from consentry.model.saved_steps import DamagedStepError, StepPiece, StepUnavailableError
-from consentry.model.tasks import gather_or_cancel, retry_while_unavailable
 from consentry.protocol.releasing import are_origins_permitted
+from consentry.runtime.tasks import gather_or_cancel, retry_while_unavailable
 from consentry.runtime.timings import enter_phase
+from consentry.wire.flows import Flows
+from consentry.wire.runs import ResultReference
+from consentry.wire.saved_steps import DamagedStepError, StepPiece, StepUnavailableError
+from consentry.workers.interface import Job, JobOutput, Relation, StagedInput, count_input_bytes
 
 # Inputs of this Arrow size saturate a link for seconds.
 _PLACEMENT_BYTES_MIN = 512 << 20

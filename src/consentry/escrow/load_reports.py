@@ -5,18 +5,18 @@ import math
 from collections import deque
 from contextlib import suppress
 
-from consentry.consent.policies import Policies
+from consentry.consent.approval.policies import Policies
 from consentry.consent.resources import Resources
 from consentry.escrow.admission import Admission
 from consentry.escrow.executions import Executions
 from consentry.escrow.history import RunHistory
 from consentry.escrow.messages import GetNodeLoad, Level, NodeLoad, Offer, ProbeEscrow
-from consentry.escrow.saved_steps import SavedSteps
+from consentry.escrow.store.saved_steps import SavedSteps
 from consentry.model.errors import PermissionDeniedError, UnavailableError
 from consentry.model.identity import NodeId
-from consentry.model.runs import get_requester
 from consentry.policy.document import matches_member
 from consentry.transport.interface import Peer
+from consentry.wire.runs import get_requester
 
 _PEER_TIMEOUT_SECONDS = 0.5
 # An offer counts as a job for this long, so that drivers who probe at once see each other.

@@ -6,14 +6,14 @@ from typing import ClassVar
 from msgspec import Struct
 
 from consentry.consent.messages import Delegation
-from consentry.model.consent import Snapshots
 from consentry.model.errors import CorruptFileError, DiskWriteError, UnavailableError
 from consentry.model.identity import NodeId
-from consentry.model.records import PermitSet
-from consentry.model.runs import ResultReference
-from consentry.model.signing import Signed
-from consentry.model.views import Timings, WaitReason
 from consentry.transport.interface import Lane, Request
+from consentry.wire.consent import Snapshots
+from consentry.wire.records import PermitSet
+from consentry.wire.runs import ResultReference
+from consentry.wire.signing import Signed
+from consentry.wire.views import Timings, WaitReason
 
 # Silence detection, not this timeout, moves a run away from a failed node.
 EXECUTION_TIMEOUT_SECONDS = 6 * 3600.0

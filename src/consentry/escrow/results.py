@@ -3,14 +3,13 @@
 import asyncio
 from dataclasses import dataclass
 
-from consentry.consent.attempts import Attempts
 from consentry.consent.messages import EndDelivery
-from consentry.consent.releases import OpenRelease, ReleaseLog
+from consentry.consent.permits.attempts import Attempts
+from consentry.consent.permits.releases import OpenRelease, ReleaseLog
 from consentry.consent.resources import Resources
 from consentry.escrow.messages import DeliveryClosedError, OpenDelivery, ReadDelivery, ResultChunk
-from consentry.escrow.objects import StoredResult, get_result_key
+from consentry.escrow.store.objects import StoredResult, get_result_key
 from consentry.ledger.interface import CLOSED_PREFIX
-from consentry.model.consent import DeliveryEnd
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import (
     ConsentryError,
@@ -19,12 +18,13 @@ from consentry.model.errors import (
     PermissionDeniedError,
     UnavailableError,
 )
-from consentry.model.records import PermitSet, ReleaseClosure, ReleaseRecord
-from consentry.model.signing import Signed
-from consentry.model.storage import Blob
 from consentry.protocol.issuing import check_holder, get_next_roster_key
 from consentry.protocol.releasing import ResultContent, authenticate_permits, get_fence_key
 from consentry.transport.interface import Peer
+from consentry.wire.consent import DeliveryEnd
+from consentry.wire.records import PermitSet, ReleaseClosure, ReleaseRecord
+from consentry.wire.signing import Signed
+from consentry.wire.storage import Blob
 
 
 @dataclass(slots=True)

@@ -1,25 +1,25 @@
 """Wires the escrow role of one node."""
 
-from consentry.consent.attempts import Attempts
+from consentry.consent.approval.policies import Policies
 from consentry.consent.contracts import Contracts
-from consentry.consent.policies import Policies
-from consentry.consent.releases import ReleaseLog
+from consentry.consent.permits.attempts import Attempts
+from consentry.consent.permits.releases import ReleaseLog
 from consentry.consent.resources import Resources
 from consentry.escrow.admission import Admission, EscrowLimits
 from consentry.escrow.attempts import AttemptRunner
 from consentry.escrow.cancellations import Cancellations
 from consentry.escrow.executions import Executions
+from consentry.escrow.fetch.input_fetcher import Stager
+from consentry.escrow.fetch.join_keys import KeySender
 from consentry.escrow.jobs import Jobs
-from consentry.escrow.join_keys import KeySender
 from consentry.escrow.load_reports import LoadReports
 from consentry.escrow.results import ResultSender
-from consentry.escrow.retained_inputs import RetainedInputs
-from consentry.escrow.retention import Retention
-from consentry.escrow.saved_steps import SavedSteps
 from consentry.escrow.stages.sessions import Sessions
-from consentry.escrow.staging import Stager
-from consentry.escrow.step_deletions import StepDeletions
-from consentry.escrow.step_pieces import StepPieces
+from consentry.escrow.store.retained_inputs import RetainedInputs
+from consentry.escrow.store.retention import Retention
+from consentry.escrow.store.saved_steps import SavedSteps
+from consentry.escrow.store.step_deletions import StepDeletions
+from consentry.escrow.store.step_pieces import StepPieces
 
 
 def start_escrow(

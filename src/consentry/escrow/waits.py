@@ -7,7 +7,7 @@ from consentry.model.errors import (
     OverloadedError,
     SpoolWriteError,
 )
-from consentry.model.views import Phase, WaitReason
+from consentry.wire.views import Phase, WaitReason
 
 # The queues have one name, since the one in which a job waits would disclose its size class.
 PHASE_REASONS: dict[Phase, WaitReason] = {

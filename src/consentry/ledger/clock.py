@@ -13,7 +13,7 @@ from typing import ClassVar
 
 from consentry.model.errors import ConsentryError
 from consentry.model.identity import NodeId
-from consentry.model.tasks import TaskSet
+from consentry.runtime.tasks import TaskSet
 from consentry.transport.interface import Lane, Peer, Request, Transport
 
 TOLERANCE_SECONDS = 1.0  # Clocks that differ by less agree

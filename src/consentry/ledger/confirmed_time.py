@@ -7,8 +7,8 @@ import asyncio
 import math
 from contextlib import suppress
 
-from consentry.model.environment import Environment
 from consentry.model.errors import ConsentryError, UnavailableError
+from consentry.runtime.environment import Environment
 from consentry.transport.hedging import call_member
 from consentry.transport.interface import Request, Transport
 

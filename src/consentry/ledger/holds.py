@@ -2,8 +2,8 @@
 
 from consentry.ledger.interface import Record
 from consentry.model.encoding import decode, encode
-from consentry.model.holds import HoldCause, HoldId, HoldRecord
 from consentry.model.identity import NodeId
+from consentry.wire.holds import HoldCause, HoldId, HoldRecord
 
 HOLD_PREFIX = "hold/"
 # Written by a recovery without a majority of active peers, after which every disk may be old.

@@ -14,9 +14,9 @@ from msgspec import Struct
 
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import decode, encode
-from consentry.model.environment import Environment
 from consentry.model.errors import UnavailableError
-from consentry.model.tasks import gather_or_cancel
+from consentry.runtime.environment import Environment
+from consentry.runtime.tasks import gather_or_cancel
 
 INTENT_GROUP = "intent"
 SETTLEMENT_INTERVAL_SECONDS = 10.0

@@ -10,7 +10,7 @@ from typing import Protocol
 from msgspec import Struct
 
 from consentry.model.identity import NodeId
-from consentry.model.records import VOID_PREFIX, get_sequence_key, get_sequence_number
+from consentry.wire.records import VOID_PREFIX, get_sequence_key, get_sequence_number
 
 CLOSED_PREFIX = "closed/"
 # Boot ids are records, so that anti-entropy merges the sets incrementally.

@@ -150,7 +150,7 @@ class Cursor(Struct, frozen=True, array_like=True):
 
 
 class HistoryState(Struct, frozen=True):
-    """The history to which a replica belongs. See `consentry.ledger.history`."""
+    """The history to which a replica belongs. See `consentry.ledger.replication.history`."""
 
     record: Record | None  # None for a blank replica
     boot_ids: tuple[str, ...]  # A disk that one of these boots has written may still join

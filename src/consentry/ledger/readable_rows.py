@@ -5,13 +5,13 @@ from collections.abc import Generator, Iterator
 from contextlib import closing, suppress
 from pathlib import Path
 
-from consentry.ledger.checksums import (
+from consentry.ledger.storage.checksums import (
     HEADER_COLUMNS,
     has_column_checksums,
     is_intact_row,
     migrate_checksum,
 )
-from consentry.ledger.schema import KIND_EXPRESSION, SHORT_SUBJECT_EXPRESSION, Row
+from consentry.ledger.storage.schema import KIND_EXPRESSION, SHORT_SUBJECT_EXPRESSION, Row
 
 _ROW_STATEMENT = f"SELECT locator, {HEADER_COLUMNS}, value FROM records NOT INDEXED"
 

@@ -2,7 +2,6 @@
 
 from msgspec.structs import replace
 
-from consentry.ledger.index import Entry
 from consentry.ledger.messages import (
     FAST_ROUND_NUMBER,
     REPLY_BYTES_MAX,
@@ -21,7 +20,8 @@ from consentry.ledger.messages import (
     Rejection,
     estimate_bytes,
 )
-from consentry.ledger.store import Store
+from consentry.ledger.storage.index import Entry
+from consentry.ledger.storage.store import Store
 from consentry.model.errors import UnavailableError
 
 

@@ -9,15 +9,10 @@ from typing import NoReturn, cast
 
 from msgspec.structs import replace
 
-from consentry.ledger.anti_entropy import AntiEntropy
 from consentry.ledger.archive.archiver import Archiver
 from consentry.ledger.archive.reader import ArchiveFileError
 from consentry.ledger.archive.replication import ArchiveReplication
-from consentry.ledger.channel import Channel
 from consentry.ledger.clock import MemberClock
-from consentry.ledger.database import Database
-from consentry.ledger.generations import GENERATION_PREFIX, claim_generation
-from consentry.ledger.history import History
 from consentry.ledger.interface import (
     CLOSED_PREFIX,
     GuardError,
@@ -25,7 +20,6 @@ from consentry.ledger.interface import (
     Record,
     get_precedence,
 )
-from consentry.ledger.log import LogClient, LogServer
 from consentry.ledger.messages import (
     CALL_TIMEOUT_SECONDS,
     MESSAGE_BYTES_MAX,
@@ -49,11 +43,16 @@ from consentry.ledger.messages import (
     Rejection,
     estimate_bytes,
 )
-from consentry.ledger.paxos import Proposer
-from consentry.ledger.quorum import Quorum
-from consentry.ledger.recovery import Recovery
 from consentry.ledger.replica import Replica
-from consentry.ledger.rounds import (
+from consentry.ledger.replication.anti_entropy import AntiEntropy
+from consentry.ledger.replication.channel import Channel
+from consentry.ledger.replication.generations import GENERATION_PREFIX, claim_generation
+from consentry.ledger.replication.history import History
+from consentry.ledger.replication.log import LogClient, LogServer
+from consentry.ledger.replication.paxos import Proposer
+from consentry.ledger.replication.quorum import Quorum
+from consentry.ledger.replication.recovery import Recovery
+from consentry.ledger.replication.rounds import (
     ATTEMPT_COUNT_MAX,
     Failure,
     Round,
@@ -61,18 +60,19 @@ from consentry.ledger.rounds import (
     create_backoff,
     create_unavailable_error,
 )
-from consentry.ledger.schema import ChangedRows
-from consentry.ledger.store import Store
-from consentry.model.environment import Environment
+from consentry.ledger.storage.database import Database
+from consentry.ledger.storage.schema import ChangedRows
+from consentry.ledger.storage.store import Store
 from consentry.model.errors import (
     ConflictError,
     ConsentryError,
     InvalidRequestError,
     UnavailableError,
 )
-from consentry.model.records import AUDIT_TOPIC
-from consentry.model.tasks import TaskSet, retry_while_unavailable
+from consentry.runtime.environment import Environment
+from consentry.runtime.tasks import TaskSet, retry_while_unavailable
 from consentry.transport.interface import Peer, Transport
+from consentry.wire.records import AUDIT_TOPIC
 
 _SLOW_SYNC_SECONDS = 2.0
 _HUNG_SYNC_SECONDS = 10.0

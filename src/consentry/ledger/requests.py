@@ -18,9 +18,9 @@ from typing import Any, TypeVar
 from consentry.ledger.intents import Intents, Write
 from consentry.ledger.interface import Ledger, Record
 from consentry.model.encoding import compute_digest, decode, encode
-from consentry.model.environment import Environment
 from consentry.model.errors import AuthenticationError, ConsentryError, ErrorInfo, UnavailableError
-from consentry.model.records import get_sequence_key
+from consentry.runtime.environment import Environment
+from consentry.wire.records import get_sequence_key
 
 ResultT = TypeVar("ResultT")
 

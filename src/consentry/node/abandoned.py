@@ -8,14 +8,12 @@ from pathlib import Path
 
 import msgspec
 
-from consentry.engine.interface import Engine
 from consentry.ledger.archive.reader import ArchiveFileError
 from consentry.ledger.interface import Ledger, Record
 from consentry.model.errors import UnavailableError
 from consentry.model.files import sync_paths, sync_tree, write_file
-from consentry.model.records import get_sequence_key
-from consentry.model.tasks import TaskSet
 from consentry.node.config import ABANDONED_DIRECTORY_NAME, BLOB_DIRECTORY_NAME, LEDGER_FILE_NAME
+from consentry.runtime.tasks import TaskSet
 from consentry.tables.parts import get_column_names
 from consentry.tables.records import (
     BLOB_PREFIX,
@@ -26,13 +24,15 @@ from consentry.tables.records import (
     ValueT,
     decode_value,
 )
+from consentry.wire.records import get_sequence_key
+from consentry.workers.interface import Engine
 
 # The table parts that the node had at that time. It exists until `move_unknown_blobs` has run.
 _BLOB_LIST_NAME = "blobs.txt"
 _TABLES_FILE_NAME = "tables.json"  # An `AbandonedTables`
 _PURGE_LIST_NAME = "purges.txt"  # Its earlier form, with only the `purge_ids`
 _PURGE_INTERVAL_SECONDS = 1.0
-_COLUMN_TASK = "consentry.tables.parquet_tasks:read_column_names"
+_COLUMN_TASK = "tables.parquet_tasks:read_column_names"
 _PARQUET_MAGIC = b"PAR1"
 
 

@@ -12,11 +12,11 @@ from msgspec import Struct
 
 from consentry.ledger.clock import ReadClock
 from consentry.ledger.interface import Ledger
-from consentry.model.environment import Environment
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeAddress, NodeId
-from consentry.model.tasks import TaskSet, gather_or_cancel
 from consentry.node.roster_store import RosterStore
+from consentry.runtime.environment import Environment
+from consentry.runtime.tasks import TaskSet, gather_or_cancel
 from consentry.transport.interface import Peer, Request, Transport
 
 _INTERVAL_SECONDS = 2.0

@@ -16,9 +16,7 @@ import msgspec
 from consentry.ledger.intents import Intents, Write
 from consentry.ledger.interface import Ledger, Record
 from consentry.ledger.requests import UNRECORDED, ExpiredTokenError, RequestOutcome
-from consentry.model.api import IssuedToken, TokenInfo
 from consentry.model.encoding import decode, encode
-from consentry.model.environment import Environment
 from consentry.model.errors import (
     AuthenticationError,
     ConflictError,
@@ -27,8 +25,10 @@ from consentry.model.errors import (
 )
 from consentry.model.files import read_versioned_file, write_versioned_file
 from consentry.model.identity import Role, User
-from consentry.model.rate_limit import RateLimiter
-from consentry.model.records import AUDIT_TOPIC, EventRecord
+from consentry.runtime.environment import Environment
+from consentry.runtime.rate_limit import RateLimiter
+from consentry.wire.api import IssuedToken, TokenInfo
+from consentry.wire.records import AUDIT_TOPIC, EventRecord
 
 TOKEN_PREFIX = "cst_"
 TOKEN_VALID_SECONDS_MAX = 366 * 86400.0

@@ -13,9 +13,9 @@ import jwt
 import msgspec
 from yarl import URL
 
+from consentry.contracts.validation import USER
 from consentry.model.errors import AuthenticationError, InvalidRequestError, UnavailableError
 from consentry.model.identity import User
-from consentry.model.validation import USER
 from consentry.node.authentication_config import HttpsUrl, OidcConfig
 
 ResponseT = TypeVar("ResponseT")

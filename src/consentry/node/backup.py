@@ -10,12 +10,11 @@ from pathlib import Path
 
 from consentry.ledger.archive.files import DIRECTORY_NAME as ARCHIVE_DIRECTORY_NAME
 from consentry.ledger.archive.reader import ArchiveFileError
-from consentry.ledger.database import open_database
-from consentry.ledger.history import History
-from consentry.ledger.store import Store
+from consentry.ledger.replication.history import History
+from consentry.ledger.storage.database import open_database
+from consentry.ledger.storage.store import Store
 from consentry.model.errors import InvalidRequestError, UnavailableError
 from consentry.model.files import sync_tree
-from consentry.model.storage import Blob
 from consentry.node.config import (
     ABANDONED_DIRECTORY_NAME,
     BLOB_DIRECTORY_NAME,
@@ -43,6 +42,7 @@ from consentry.tables.records import (
     Snapshot,
     decode_value,
 )
+from consentry.wire.storage import Blob
 
 
 def copy_node_directory(source: Path, destination: Path) -> list[str]:

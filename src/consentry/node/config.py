@@ -11,20 +11,20 @@ import msgspec
 import psutil
 from msgspec import Struct, field
 
-from consentry.engine.config import (
-    JOB_DISK_BYTES,
-    JOB_TIMEOUT_SECONDS,
-    RESULT_BYTES,
-    SCAN_CACHE_BYTES,
-)
+from consentry.contracts.validation import check_range
 from consentry.escrow.admission import RETAINED_BYTES
 from consentry.model.conversion import convert_document
 from consentry.model.errors import InvalidRequestError, NotFoundError
 from consentry.model.files import check_format_version, read_versioned_file, write_versioned_file
 from consentry.model.identity import NodeId
-from consentry.model.validation import check_range
 from consentry.node.authentication_config import OidcConfig
 from consentry.transport.addresses import split_address
+from consentry.workers.config import (
+    JOB_DISK_BYTES,
+    JOB_TIMEOUT_SECONDS,
+    RESULT_BYTES,
+    SCAN_CACHE_BYTES,
+)
 
 CONFIG_FILE_NAME = "node.toml"
 CERTIFICATE_FILE_NAME = "node.pem"  # Certificate and key, so that a renewal is one atomic rename

@@ -4,14 +4,14 @@ from dataclasses import dataclass
 
 from consentry.engine.service import WorkerEngine
 from consentry.ledger.replicated import ReplicatedLedger
-from consentry.model.environment import Environment
-from consentry.model.signing import Signer
 from consentry.node.config import NodeConfig
 from consentry.node.roster_store import RosterStore
 from consentry.node.services import Services
+from consentry.runtime.environment import Environment
 from consentry.tables.blobs import ReplicatedBlobStore
 from consentry.tables.store import TableStore
 from consentry.transport.network import TlsTransport
+from consentry.wire.signing import Signer
 
 
 @dataclass(frozen=True, kw_only=True)

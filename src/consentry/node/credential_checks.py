@@ -11,8 +11,6 @@ from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 from nacl.signing import SigningKey
 
-from consentry.engine.encryption import HEADER, ObjectReader, derive_object_key
-from consentry.engine.messages import ObjectFile
 from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.model.identity import MemberInfo, Roster
 from consentry.model.tls import create_tls_context
@@ -24,6 +22,8 @@ from consentry.node.config import (
     load_secrets,
 )
 from consentry.node.roster_store import check_member, read_bootstrap_roster
+from consentry.workers.encryption import HEADER, ObjectReader, derive_object_key
+from consentry.workers.messages import ObjectFile
 
 CREDENTIAL_FILE_NAMES = (CERTIFICATE_FILE_NAME, ROSTER_FILE_NAME, SECRETS_FILE_NAME)
 

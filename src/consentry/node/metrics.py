@@ -7,9 +7,9 @@ import prometheus_client
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from consentry.consent.approvals import REVIEW_GROUP
-from consentry.consent.open_permits import PERMIT_GROUP
-from consentry.consent.revocations import REVOCATION_GROUP
+from consentry.consent.approval.approvals import REVIEW_GROUP
+from consentry.consent.invalidation.revocations import REVOCATION_GROUP
+from consentry.consent.permits.open_permits import PERMIT_GROUP
 from consentry.node.context import NodeContext
 
 # Not the library's latest format: every Prometheus version reads this one.

@@ -14,19 +14,13 @@ from random import SystemRandom
 
 import uvloop
 
-from consentry.engine.config import EngineConfig
-from consentry.engine.linux import shorten_time_slice
 from consentry.engine.service import WorkerEngine
-from consentry.engine.template import Template
 from consentry.escrow.admission import EscrowLimits
 from consentry.ledger.clock import MemberClock
-from consentry.ledger.database import open_database
 from consentry.ledger.replicated import ReplicatedLedger
-from consentry.ledger.schema import ChangedRows
-from consentry.model.environment import Environment
+from consentry.ledger.storage.database import open_database
+from consentry.ledger.storage.schema import ChangedRows
 from consentry.model.identity import Roster
-from consentry.model.signing import Signer
-from consentry.model.tasks import wait_for_first
 from consentry.node.abandoned import (
     AbandonedPartPurger,
     AbandonedTables,
@@ -51,11 +45,17 @@ from consentry.node.memory import limit_malloc_arenas, trim_heap_periodically
 from consentry.node.roster_store import RosterStore, read_bootstrap_roster
 from consentry.node.services import Services
 from consentry.runtime.cpu import is_host_saturated
+from consentry.runtime.environment import Environment
+from consentry.runtime.tasks import wait_for_first
 from consentry.tables.blobs import ReplicatedBlobStore
 from consentry.tables.store import TableStore
 from consentry.transport.addresses import split_address
 from consentry.transport.network import TlsTransport
 from consentry.transport.tls import TlsIdentity
+from consentry.wire.signing import Signer
+from consentry.workers.config import EngineConfig
+from consentry.workers.fork_server import Template
+from consentry.workers.linux import shorten_time_slice
 
 # Requests allocate many short-lived objects, nearly all freed by reference counting. The default
 # threshold of 700 would traverse them several times per request.

@@ -8,7 +8,7 @@ from pathlib import Path
 from msgspec import Struct, structs
 from nacl.signing import SigningKey
 
-from consentry.ledger.database import initialize_database
+from consentry.ledger.storage.database import initialize_database
 from consentry.model.errors import ConflictError, InvalidRequestError
 from consentry.model.files import write_file
 from consentry.model.identity import MemberInfo, NodeAddress, NodeId

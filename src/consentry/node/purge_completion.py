@@ -5,11 +5,11 @@ import logging
 
 from msgspec.structs import replace
 
+from consentry.contracts.table_rules import TableChange
 from consentry.ledger.interface import CLOSED_PREFIX, Record
-from consentry.model.records import get_sequence_key, get_sequence_number
-from consentry.model.tables import TableChange
 from consentry.node.context import NodeContext
 from consentry.tables.records import PURGE_GROUP, PURGE_PREFIX
+from consentry.wire.records import get_sequence_key, get_sequence_number
 
 RESUME_INTERVAL_SECONDS = 10.0
 SNAPSHOT_BATCH_SIZE = 20_000  # Their ids fit one ledger record.

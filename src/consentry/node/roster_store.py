@@ -9,6 +9,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from consentry.contracts.validation import MEMBER, NAME_COUNT_MAX, check_count
 from consentry.ledger.interface import Ledger, Record
 from consentry.ledger.requests import (
     UNRECORDED,
@@ -16,9 +17,8 @@ from consentry.ledger.requests import (
     add_audit_listener,
     publish_missing_records,
 )
-from consentry.ledger.schema import NODE_COUNTS
+from consentry.ledger.storage.schema import NODE_COUNTS
 from consentry.model.encoding import decode, encode
-from consentry.model.environment import Environment
 from consentry.model.errors import ConflictError, InvalidRequestError, NotFoundError
 from consentry.model.files import read_versioned_file, write_versioned_file
 from consentry.model.identity import MemberInfo, NodeAddress, Roster, User
@@ -28,7 +28,11 @@ from consentry.model.membership import (
     RosterView,
     compute_member_fingerprint,
 )
-from consentry.model.records import (
+from consentry.node.config import ROSTER_FILE_NAME
+from consentry.runtime.environment import Environment
+from consentry.transport.addresses import split_address
+from consentry.transport.interface import Peer, Request, Transport
+from consentry.wire.records import (
     AUDIT_TOPIC,
     ROSTER_PREFIX,
     EventRecord,
@@ -36,10 +40,6 @@ from consentry.model.records import (
     get_sequence_key,
     get_sequence_number,
 )
-from consentry.model.validation import MEMBER, NAME_COUNT_MAX, check_count
-from consentry.node.config import ROSTER_FILE_NAME
-from consentry.transport.addresses import split_address
-from consentry.transport.interface import Peer, Request, Transport
 
 _RESERVED_NAME = "alliance"  # In SQL, the union of all owners' tables
 _VERIFY_KEY_BYTES = 32

@@ -3,40 +3,37 @@
 from collections.abc import Callable
 from functools import partial
 
-from consentry.consent.approvals import Approvals
-from consentry.consent.attempts import Attempts
+from consentry.consent.approval.approvals import Approvals
+from consentry.consent.approval.decisions import Decisions
+from consentry.consent.approval.policies import Policies
+from consentry.consent.approval.policy_preview import PolicyPreviews
+from consentry.consent.approval.preconditions import Preconditions
+from consentry.consent.approval.reviews import Reviews
+from consentry.consent.approval.validity import Validity
 from consentry.consent.catalog import CatalogPublisher
 from consentry.consent.contracts import Contracts
-from consentry.consent.coverage import Coverage
-from consentry.consent.decisions import Decisions
-from consentry.consent.deletion_reports import DeletionReports
-from consentry.consent.erasures import Erasures
-from consentry.consent.hold_confirmations import HoldConfirmations
-from consentry.consent.holdings import Holdings
-from consentry.consent.issued import IssuedPermits
-from consentry.consent.older_attempts import OlderAttempts
-from consentry.consent.open_permits import OpenPermitIndex
-from consentry.consent.permits import Permits
-from consentry.consent.policies import Policies
-from consentry.consent.policy_preview import PolicyPreviews
-from consentry.consent.preconditions import Preconditions
-from consentry.consent.purges import Purges
-from consentry.consent.reconciliation import Reconciliation
-from consentry.consent.releases import ReleaseLog
-from consentry.consent.removals import Removals
+from consentry.consent.invalidation.coverage import Coverage
+from consentry.consent.invalidation.deletion_reports import DeletionReports
+from consentry.consent.invalidation.erasures import Erasures
+from consentry.consent.invalidation.holdings import Holdings
+from consentry.consent.invalidation.purges import Purges
+from consentry.consent.invalidation.reconciliation import Reconciliation
+from consentry.consent.invalidation.removals import Removals
+from consentry.consent.invalidation.retained_inputs import RetentionTerms
+from consentry.consent.invalidation.revocations import Revocations
+from consentry.consent.permits.attempts import Attempts
+from consentry.consent.permits.issued import IssuedPermits
+from consentry.consent.permits.issuer import Permits
+from consentry.consent.permits.open_permits import OpenPermitIndex
+from consentry.consent.permits.releases import ReleaseLog
 from consentry.consent.resources import Resources
-from consentry.consent.retained_inputs import RetentionTerms
-from consentry.consent.reviews import Reviews
-from consentry.consent.revocations import Revocations
-from consentry.consent.routine_witnesses import RoutineWitnesses
-from consentry.consent.validity import Validity
-from consentry.consent.witnesses import Witnesses
-from consentry.engine.interface import Engine
+from consentry.consent.rollback.hold_confirmations import HoldConfirmations
+from consentry.consent.rollback.older_attempts import OlderAttempts
+from consentry.consent.rollback.routine_witnesses import RoutineWitnesses
+from consentry.consent.rollback.witnesses import Witnesses
 from consentry.escrow.admission import Admission, EscrowLimits
 from consentry.escrow.services import start_escrow
 from consentry.ledger.interface import Ledger
-from consentry.model.environment import Environment
-from consentry.model.signing import Signer
 from consentry.owner.fragments import FragmentSender
 from consentry.owner.request_keys import RequestKeys
 from consentry.runs.catalogs import Catalogs
@@ -45,8 +42,11 @@ from consentry.runs.delivery import Deliveries
 from consentry.runs.drafting import Drafter
 from consentry.runs.gateway import Gateway
 from consentry.runs.routing import Router
+from consentry.runtime.environment import Environment
 from consentry.tables.interface import BlobStore, Tables
 from consentry.transport.interface import Transport
+from consentry.wire.signing import Signer
+from consentry.workers.interface import Engine
 
 
 class Services:

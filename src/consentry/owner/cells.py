@@ -7,19 +7,19 @@ from msgspec.structs import replace
 
 from consentry.consent.messages import InputRequest
 from consentry.consent.resources import Resources
-from consentry.engine.interface import CellScan, Scan
-from consentry.model.consent import Attempt, Permit
-from consentry.model.contract import Contract
+from consentry.ir.plan import Plan
 from consentry.model.encoding import encode
-from consentry.model.plan import Plan
-from consentry.model.records import RetentionNote
-from consentry.model.retention import (
+from consentry.protocol.retaining import OwnerState, grant_cells, select_column_terms
+from consentry.wire.consent import Attempt, Permit
+from consentry.wire.contract import Contract
+from consentry.wire.records import RetentionNote
+from consentry.wire.retention import (
     ROWS_PER_SELECTED_ROW_MAX,
     RetentionTerm,
     find_derivation,
     has_derivation,
 )
-from consentry.protocol.retaining import OwnerState, grant_cells, select_column_terms
+from consentry.workers.interface import CellScan, Scan
 
 _VALUE_BYTES = 8
 # If the filter and DISTINCT leave fewer rows, releasing those is cheaper than loading all cells.

@@ -5,33 +5,33 @@ from contextlib import asynccontextmanager
 from functools import partial
 
 from consentry.consent.contracts import Contracts
+from consentry.consent.invalidation.retained_inputs import RetentionTerms
 from consentry.consent.messages import (
     CreateRequestKey,
     EncryptedRequest,
     ReleaseRequest,
     RequestKey,
 )
-from consentry.consent.releases import OpenRelease, ReleaseLog
+from consentry.consent.permits.releases import OpenRelease, ReleaseLog
 from consentry.consent.resources import Resources
-from consentry.consent.retained_inputs import RetentionTerms
-from consentry.engine.interface import OutgoingStream
-from consentry.model.consent import Permit, get_permitted_snapshots
-from consentry.model.contract import Contract
+from consentry.ir.plan import Plan
 from consentry.model.encoding import decode
 from consentry.model.errors import InvalidRequestError
 from consentry.model.identity import NodeId
-from consentry.model.plan import Plan
-from consentry.model.records import PermitSet, ReleaseClosure, ReleaseRecord, RetentionNote
-from consentry.model.tasks import gather_or_cancel
 from consentry.owner.cells import create_cell_release, select_cell_terms
+from consentry.owner.part_ranges import estimate_inputs
 from consentry.owner.request_keys import RequestKeys
 from consentry.owner.scans import add_bucket_hash, create_release_scan
-from consentry.owner.stripes import estimate_inputs
 from consentry.protocol.containment import find_key_flow
 from consentry.protocol.issuing import check_members
 from consentry.protocol.releasing import FragmentContent, authenticate_permits
+from consentry.runtime.tasks import gather_or_cancel
 from consentry.transport.dispatch import DECODE_ERRORS
 from consentry.transport.interface import Peer
+from consentry.wire.consent import Permit, get_permitted_snapshots
+from consentry.wire.contract import Contract
+from consentry.wire.records import PermitSet, ReleaseClosure, ReleaseRecord, RetentionNote
+from consentry.workers.interface import OutgoingStream
 
 
 class FragmentSender:

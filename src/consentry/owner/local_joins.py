@@ -4,11 +4,11 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
-from consentry.consent.preconditions import create_scan
+from consentry.consent.approval.preconditions import create_scan
 from consentry.consent.resources import Resources
-from consentry.engine.interface import JoinKeys, KeyFilter, Scan
-from consentry.model.contract import Contract
-from consentry.model.plan import LocalJoin, Plan, format_filtered_sql
+from consentry.ir.plan import LocalJoin, Plan, format_filtered_sql
+from consentry.wire.contract import Contract
+from consentry.workers.interface import JoinKeys, KeyFilter, Scan
 
 _NO_KEYS = JoinKeys(b"[]", 0)
 

@@ -18,12 +18,12 @@ from consentry.consent.messages import (
     ReleaseRequest,
     RequestKey,
 )
-from consentry.consent.releases import OpenRelease, ReleaseLog
+from consentry.consent.permits.releases import OpenRelease, ReleaseLog
 from consentry.consent.resources import Resources
 from consentry.model.encoding import decode
 from consentry.model.errors import InvalidRequestError, UnavailableError
-from consentry.model.records import PermitSet, ReleaseClosure, ReleaseRecord
 from consentry.transport.dispatch import DECODE_ERRORS
+from consentry.wire.records import PermitSet, ReleaseClosure, ReleaseRecord
 
 _KEY_LIFETIME_SECONDS = 30.0
 

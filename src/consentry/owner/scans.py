@@ -4,15 +4,15 @@ from collections.abc import Mapping
 
 from msgspec.structs import replace
 
+from consentry.consent.approval.preconditions import create_scan
 from consentry.consent.messages import BucketRequest, InputRequest
-from consentry.consent.preconditions import create_scan
 from consentry.consent.resources import Resources
-from consentry.engine.interface import BucketHash, JoinKeys, KeyFilter, Scan
-from consentry.model.contract import Contract
+from consentry.ir.plan import Fragment, Plan
+from consentry.ir.stages import format_fragment_hash
 from consentry.model.errors import PermissionDeniedError
-from consentry.model.plan import Fragment, Plan
-from consentry.model.stages import format_fragment_hash
 from consentry.owner.local_joins import apply_local_join
+from consentry.wire.contract import Contract
+from consentry.workers.interface import BucketHash, JoinKeys, KeyFilter, Scan
 
 
 async def create_release_scan(

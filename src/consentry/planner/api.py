@@ -1,19 +1,19 @@
 """The planner's entry points. They share one DuckDB instance, so calls must not overlap."""
 
-from consentry.model.draft_checks import DraftChecks
-from consentry.model.parameters import get_python_value
-from consentry.model.plan import Column, Parameter, PlanRequest, TableSchema
-from consentry.planner.analysis import analyze_request
-from consentry.planner.binding import check_bound_values, report_sql_errors
-from consentry.planner.constants import check_literals, run_checks
-from consentry.planner.database import SESSION_SQL, SqlError, evaluate_expression
-from consentry.planner.form_defects import find_form_defect
-from consentry.planner.name_bindings import find_variable_binding
+from consentry.contracts.draft_checks import DraftChecks
+from consentry.contracts.parameters import get_python_value
+from consentry.dialect.database import SESSION_SQL, SqlError, evaluate_expression
+from consentry.ir.plan import Column, Parameter, PlanRequest, TableSchema
+from consentry.planner.distribution.planning import create_stage_plan, find_hash_keys
+from consentry.planner.frontend.binding import check_bound_values, report_sql_errors
+from consentry.planner.frontend.constants import check_literals, run_checks
+from consentry.planner.frontend.name_bindings import find_variable_binding
+from consentry.planner.frontend.postconditions import check_postconditions
+from consentry.planner.frontend.requests import analyze_request
+from consentry.planner.frontend.statements import find_table_reads
+from consentry.planner.frontend.validation import parse_select
 from consentry.planner.planning import create_plan, create_reuse_plan
-from consentry.planner.postconditions import check_postconditions
-from consentry.planner.stages.planning import create_stage_plan, find_hash_keys
-from consentry.planner.statements import find_table_reads
-from consentry.planner.validation import parse_select
+from consentry.planner.privacy.aggregation_violations import find_form_defect
 
 __all__ = [
     "SESSION_SQL",

@@ -4,18 +4,18 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
-from consentry.model.plan import STAGED_ROW_ID, Column, FilterTerm, Fragment, TableSchema
-from consentry.planner.database import format_identifier
-from consentry.planner.expression_sql import format_expression
-from consentry.planner.expressions import (
+from consentry.dialect.database import format_identifier
+from consentry.dialect.expression_sql import format_expression
+from consentry.ir.expressions import (
     UNKNOWN_TYPE_PREFIX,
     Expression,
     get_column_indexes,
     is_comparison,
     iter_subexpressions,
 )
-from consentry.planner.relations import OWNER_COLUMN, Scan, get_readable_columns
-from consentry.planner.total_expressions import has_partial_operation
+from consentry.ir.plan import STAGED_ROW_ID, Column, FilterTerm, Fragment, TableSchema
+from consentry.ir.relations import OWNER_COLUMN, Scan, get_readable_columns
+from consentry.planner.analysis.total_expressions import has_partial_operation
 
 _CONSTANT_COLUMN = Column("_row", "BOOLEAN")  # The content of a fragment that is only counted
 

@@ -11,8 +11,9 @@ from dataclasses import dataclass, replace
 
 from msgspec import structs
 
-from consentry.model.errors import InvalidContractError
-from consentry.model.plan import (
+from consentry.dialect.database import RESERVED_PREFIX, format_identifier
+from consentry.ir.expressions import Expression, UnsupportedError
+from consentry.ir.plan import (
     TOP_N_COMMENT,
     Column,
     GroupGuard,
@@ -24,35 +25,7 @@ from consentry.model.plan import (
     Step,
     TableSchema,
 )
-from consentry.planner.analysis import AnalyzedQuery, analyze_request, find_column_usage
-from consentry.planner.binding import report_sql_errors
-from consentry.planner.blocks import encode_descriptor
-from consentry.planner.database import RESERVED_PREFIX, format_identifier
-from consentry.planner.expressions import Expression, UnsupportedError
-from consentry.planner.fragments import ScanFragments, format_null_column, format_stored_column
-from consentry.planner.group_checks import (
-    CHECK_COLUMN_NAMES,
-    FAILING_CHECK,
-    create_group_checks,
-    omit_small_groups,
-    rewrite_grouping,
-)
-from consentry.planner.group_filters import filter_small_groups
-from consentry.planner.group_sizes import append_size, measure_groups
-from consentry.planner.inference.reductions import reduce_fragments
-from consentry.planner.join_cycles import has_join_cycle
-from consentry.planner.join_order import has_many_cross_products
-from consentry.planner.lineage import Demand, demand_columns, trace_columns
-from consentry.planner.nearest_joins import is_top_n_exact, needs_sign_columns
-from consentry.planner.partial_aggregation import find_partial_aggregations
-from consentry.planner.relation_sql import (
-    add_measured_sql,
-    can_format_relation,
-    create_size_query,
-    format_relation,
-    list_iterated_reads,
-)
-from consentry.planner.relations import (
+from consentry.ir.relations import (
     Aggregate,
     Domain,
     Relation,
@@ -65,13 +38,40 @@ from consentry.planner.relations import (
     replace_relations,
     rewrite_relations,
 )
-from consentry.planner.reuse import StepMatcher
-from consentry.planner.rewrite_causes import (
+from consentry.model.errors import InvalidContractError
+from consentry.planner.analysis.join_cycles import has_join_cycle
+from consentry.planner.analysis.lineage import Demand, demand_columns, trace_columns
+from consentry.planner.analysis.rewrite_causes import (
     find_rewrite_cause,
     has_failing_unused_column,
     has_owner_row_count,
 )
-from consentry.planner.rewrites import simplify_row_counts, unshare_scans
+from consentry.planner.fragments import ScanFragments, format_null_column, format_stored_column
+from consentry.planner.frontend.binding import report_sql_errors
+from consentry.planner.frontend.requests import AnalyzedQuery, analyze_request, find_column_usage
+from consentry.planner.inference.reductions import reduce_fragments
+from consentry.planner.privacy.group_checks import (
+    CHECK_COLUMN_NAMES,
+    FAILING_CHECK,
+    create_group_checks,
+    omit_small_groups,
+    rewrite_grouping,
+)
+from consentry.planner.privacy.group_sizes import append_size, measure_groups
+from consentry.planner.relation_sql import (
+    add_measured_sql,
+    can_format_relation,
+    create_size_query,
+    format_relation,
+    list_iterated_reads,
+)
+from consentry.planner.reuse.blocks import encode_descriptor
+from consentry.planner.reuse.matching import StepMatcher
+from consentry.planner.rewrites.equivalences import simplify_row_counts, unshare_scans
+from consentry.planner.rewrites.group_filters import filter_small_groups
+from consentry.planner.rewrites.join_order import has_many_cross_products
+from consentry.planner.rewrites.nearest_joins import is_top_n_exact, needs_sign_columns
+from consentry.planner.rewrites.partial_aggregation import find_partial_aggregations
 
 
 @dataclass(frozen=True)

@@ -6,11 +6,9 @@ from dataclasses import replace
 
 from msgspec import structs
 
-from consentry.model.plan import GROUP_SIZE, TOP_N_COMMENT, Query
-from consentry.model.stages import RECURSION_PREFIX
-from consentry.planner.database import format_identifier
-from consentry.planner.expression_sql import format_expression
-from consentry.planner.expressions import (
+from consentry.dialect.database import format_identifier
+from consentry.dialect.expression_sql import format_expression
+from consentry.ir.expressions import (
     NOT_DISTINCT,
     Expression,
     UnsupportedError,
@@ -18,13 +16,9 @@ from consentry.planner.expressions import (
     get_column_indexes,
     is_comparison,
 )
-from consentry.planner.fragments import format_stored_column
-from consentry.planner.group_sizes import append_size
-from consentry.planner.join_order import has_many_cross_products, order_joins
-from consentry.planner.lineage import demand_columns, trace_columns
-from consentry.planner.nearest_joins import add_sign_columns
-from consentry.planner.predicates import is_within
-from consentry.planner.relations import (
+from consentry.ir.plan import GROUP_SIZE, TOP_N_COMMENT, Query
+from consentry.ir.predicates import is_within
+from consentry.ir.relations import (
     Aggregate,
     DistinctOn,
     Domain,
@@ -45,7 +39,13 @@ from consentry.planner.relations import (
     WorkingTable,
     list_relations,
 )
-from consentry.planner.rewrites import simplify_row_counts
+from consentry.ir.stages import RECURSION_PREFIX
+from consentry.planner.analysis.lineage import demand_columns, trace_columns
+from consentry.planner.fragments import format_stored_column
+from consentry.planner.privacy.group_sizes import append_size
+from consentry.planner.rewrites.equivalences import simplify_row_counts
+from consentry.planner.rewrites.join_order import has_many_cross_products, order_joins
+from consentry.planner.rewrites.nearest_joins import add_sign_columns
 
 # Returns a query for the given columns of a scan.
 ScanFormatter = Callable[[Scan, Sequence[int]], str]

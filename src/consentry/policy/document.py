@@ -10,17 +10,17 @@ import yaml
 from msgspec import Struct
 from msgspec.structs import replace
 
-from consentry.model import validation
-from consentry.model.contract import Conditions
+from consentry.contracts import validation
+from consentry.ir.plan import ColumnUse
 from consentry.model.conversion import convert_document, describe_value
 from consentry.model.documents import load_document, reraise_as
 from consentry.model.errors import InvalidPolicyError, InvalidRequestError
-from consentry.model.plan import ColumnUse
-from consentry.model.views import DecisionAction
 from consentry.policy.parameter_limits import ParameterLimits, normalize_limits
 from consentry.policy.preconditions import check_preconditions
 from consentry.policy.retention import RetentionEntry, normalize_entry
 from consentry.policy.variables import RULE_DIALECT
+from consentry.wire.contract import Conditions
+from consentry.wire.views import DecisionAction
 
 ValueT = TypeVar("ValueT")
 

@@ -8,23 +8,23 @@ from typing import Any
 from msgspec import Struct
 from msgspec.structs import replace
 
-from consentry.model.contract import Conditions, Contract
-from consentry.model.errors import RefusalReason
-from consentry.model.hashes import (
+from consentry.contracts.hashes import (
     compute_text_hash,
     get_function_hash,
     has_same_text,
     replace_same_text_hashes,
 )
-from consentry.model.parameters import get_python_value
-from consentry.model.plan import FormRequest
-from consentry.model.views import DecisionAction
+from consentry.contracts.parameters import get_python_value
+from consentry.ir.plan import FormRequest
+from consentry.model.errors import RefusalReason
 from consentry.policy.document import Policy, Rule, Template, matches_member
 from consentry.policy.expressions import EvaluationError
 from consentry.policy.guards import create_form_request, find_guard_violations
 from consentry.policy.parameter_readings import is_boolean, iter_possible_readings, iter_readings
 from consentry.policy.parameter_uses import is_converted_to_text, is_only_searched, is_used_as_list
 from consentry.policy.variables import RULE_DIALECT, VARIABLES, get_column_uses, respell_parameters
+from consentry.wire.contract import Conditions, Contract
+from consentry.wire.views import DecisionAction
 
 # Raised by each release that refuses what an earlier one approved. An approval of a lower version
 # is evaluated again at its next permit.

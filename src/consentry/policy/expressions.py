@@ -5,9 +5,9 @@ from collections.abc import Callable, Mapping
 from functools import cached_property, lru_cache
 from typing import Any
 
+from consentry.contracts.validation import EXPRESSION_LENGTH_MAX, check_length
 from consentry.model.conversion import suggest_name
 from consentry.model.errors import InvalidRequestError
-from consentry.model.validation import EXPRESSION_LENGTH_MAX, check_length
 
 _COMPILED_COUNT_MAX = 4096
 _COMPILE_ERROR = re.compile(r"ERROR: <input>:(\d+):(\d+): (.*)")

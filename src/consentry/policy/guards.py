@@ -2,10 +2,10 @@
 
 from collections.abc import Collection
 
-from consentry.model.contract import Contract
-from consentry.model.plan import FormRequest, GroupGuard
+from consentry.ir.plan import FormRequest, GroupGuard
 from consentry.policy.document import Policy
 from consentry.policy.variables import get_column_uses
+from consentry.wire.contract import Contract
 
 
 def find_guard_violations(contract: Contract, member: str, tables: Collection[str]) -> list[str]:

@@ -4,11 +4,11 @@ import re
 from collections.abc import Iterator, Sequence
 from typing import get_args
 
-from consentry.model.contract import Conditions
-from consentry.model.plan import ColumnUse
+from consentry.ir.plan import ColumnUse
 from consentry.policy.document import WILDCARD, Policy, Rule, Template, matches_member
 from consentry.policy.expressions import STRING_LITERAL_PATTERN
 from consentry.policy.guards import is_aggregate_only, is_join_column
+from consentry.wire.contract import Conditions
 
 Entry = Rule | Template
 

@@ -9,9 +9,9 @@ from typing import Any
 
 from msgspec import Struct
 
+from consentry.contracts.validation import check_range
 from consentry.model.conversion import describe_value
 from consentry.model.errors import InvalidPolicyError
-from consentry.model.validation import check_range
 
 # Forms that Python and DuckDB read as the same point in time, whichever type DuckDB casts them to.
 _TIME_TEXT = re.compile(r"\d{4}-\d\d-\d\d(?:[T ]\d\d:\d\d:\d\d(?:\.\d{1,6})?(?:Z|\+00:00)?)?")

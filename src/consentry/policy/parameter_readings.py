@@ -12,7 +12,7 @@ from itertools import islice, product
 from math import prod
 from typing import Any
 
-from consentry.model.plan import PlanRequest
+from consentry.ir.plan import PlanRequest
 from consentry.policy.compound_readings import list_possible_values
 from consentry.policy.expressions import (
     STRING_LITERAL_PATTERN,

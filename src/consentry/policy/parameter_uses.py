@@ -7,7 +7,7 @@ column of a CTE, it may reach every operation of its statement.
 import re
 from collections.abc import Iterator
 
-from consentry.model.plan import PlanRequest
+from consentry.ir.plan import PlanRequest
 from consentry.model.sql import normalize_tokens
 
 _OPERATOR = r"(?:[-+*/%<>=!]+|(?:not )?i?like|between|is (?:not )?distinct from)"

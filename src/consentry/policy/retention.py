@@ -5,13 +5,13 @@ from collections.abc import Iterator, Mapping, Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
-from consentry.model import validation
-from consentry.model.contract import Contract
+from consentry.contracts import validation
 from consentry.model.documents import reraise_as
 from consentry.model.durations import parse_duration
 from consentry.model.encoding import compute_digest
 from consentry.model.errors import InvalidPolicyError
-from consentry.model.retention import ROW_INDEX_COLUMN, RetentionTerm
+from consentry.wire.contract import Contract
+from consentry.wire.retention import ROW_INDEX_COLUMN, RetentionTerm
 
 _WILDCARD = "*"
 

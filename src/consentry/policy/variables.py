@@ -6,10 +6,10 @@ from collections.abc import Callable
 from decimal import Decimal
 from typing import Any
 
-from consentry.model.contract import Contract
-from consentry.model.hashes import get_function_hash, get_template_hash
-from consentry.model.parameters import get_python_value
+from consentry.contracts.hashes import get_function_hash, get_template_hash
+from consentry.contracts.parameters import get_python_value
 from consentry.policy.expressions import Dialect
+from consentry.wire.contract import Contract
 
 
 def get_column_uses(contract: Contract, member: str) -> dict[tuple[str, str], list[str]]:

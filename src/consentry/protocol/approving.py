@@ -4,10 +4,10 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
-from consentry.model.consent import Scope
-from consentry.model.contract import Contract
 from consentry.model.errors import RefusalReason, RefusedError
-from consentry.model.records import (
+from consentry.wire.consent import Scope
+from consentry.wire.contract import Contract
+from consentry.wire.records import (
     VOID_PREFIX,
     DecisionRecord,
     EndorsementRecord,

@@ -7,13 +7,13 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from enum import StrEnum, auto
 
-from consentry.model.consent import Attempt, DeliveryEnd, FenceReceipt
-from consentry.model.contract import Contract
 from consentry.model.errors import PermissionDeniedError
 from consentry.model.identity import NodeId
-from consentry.model.records import ClosureRoute
-from consentry.model.signing import Signed, Signer
 from consentry.protocol.issuing import check_holder
+from consentry.wire.consent import Attempt, DeliveryEnd, FenceReceipt
+from consentry.wire.contract import Contract
+from consentry.wire.records import ClosureRoute
+from consentry.wire.signing import Signed, Signer
 
 
 class Evidence(StrEnum):

@@ -9,8 +9,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from consentry.model.flows import Flows, FragmentFlow, JoinKeyFlow, create_flows, create_key_flow
-from consentry.model.plan import (
+from consentry.ir.plan import (
     ColumnUsage,
     FilterTerm,
     Fragment,
@@ -20,6 +19,7 @@ from consentry.model.plan import (
     PlanRequest,
 )
 from consentry.model.sql import quote_identifier
+from consentry.wire.flows import Flows, FragmentFlow, JoinKeyFlow, create_flows, create_key_flow
 
 _TERM_SEPARATOR = " AND "
 

@@ -5,8 +5,6 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from consentry.model.consent import Attempt, Permit
-from consentry.model.contract import Conditions, Contract, is_recipient
 from consentry.model.encoding import compute_digest
 from consentry.model.errors import (
     InvalidRequestError,
@@ -17,15 +15,6 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import NodeId, Roster
-from consentry.model.records import (
-    POLICY_PREFIX,
-    ROSTER_PREFIX,
-    DecisionRecord,
-    PermitRecord,
-    SlotRecord,
-    get_sequence_key,
-)
-from consentry.model.runs import Outcome
 from consentry.protocol.approving import (
     check_approved,
     check_unexpired,
@@ -35,6 +24,17 @@ from consentry.protocol.approving import (
     get_guard_keys,
 )
 from consentry.protocol.retaining import get_term_scope, list_permit_terms
+from consentry.wire.consent import Attempt, Permit
+from consentry.wire.contract import Conditions, Contract, is_recipient
+from consentry.wire.records import (
+    POLICY_PREFIX,
+    ROSTER_PREFIX,
+    DecisionRecord,
+    PermitRecord,
+    SlotRecord,
+    get_sequence_key,
+)
+from consentry.wire.runs import Outcome
 
 ORIGIN_COUNT_MAX = 64
 OPEN_ATTEMPT_COUNT_MAX = 256  # Per run and holder

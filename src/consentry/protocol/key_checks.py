@@ -6,10 +6,10 @@ owners' rows, and a crafted filter chooses which. See journal/local-joins.md.
 
 from collections.abc import Mapping
 
-from consentry.model.consent import Permit
-from consentry.model.contract import Contract
-from consentry.model.plan import LocalJoin, Plan
+from consentry.ir.plan import LocalJoin, Plan
 from consentry.protocol.containment import is_check_declared
+from consentry.wire.consent import Permit
+from consentry.wire.contract import Contract
 
 
 def list_checked_joins(

@@ -11,13 +11,9 @@ from typing import Protocol, assert_never
 
 from msgspec.structs import replace
 
-from consentry.model.consent import Attempt, Permit
-from consentry.model.contract import Conditions, Contract
+from consentry.ir.plan import ContainedPlan, KeyFlow, LocalJoin
 from consentry.model.errors import PermissionDeniedError, RefusalReason, RefusedError
 from consentry.model.identity import NodeId, Roster
-from consentry.model.plan import ContainedPlan, KeyFlow, LocalJoin
-from consentry.model.records import PermitSet, ScopeGeneration
-from consentry.model.signing import Signer
 from consentry.protocol.approving import (
     check_unexpired,
     create_expired_error,
@@ -27,6 +23,10 @@ from consentry.protocol.approving import (
 from consentry.protocol.containment import find_key_flow
 from consentry.protocol.issuing import check_holder, check_members, get_next_roster_key
 from consentry.protocol.key_checks import list_checked_joins
+from consentry.wire.consent import Attempt, Permit
+from consentry.wire.contract import Conditions, Contract
+from consentry.wire.records import PermitSet, ScopeGeneration
+from consentry.wire.signing import Signer
 
 
 class Origin(Protocol):

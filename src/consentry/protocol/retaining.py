@@ -8,11 +8,11 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from consentry.model.consent import Attempt, Scope
-from consentry.model.plan import Fragment
-from consentry.model.records import POLICY_PREFIX, DecisionRecord, ScopeGeneration, get_sequence_key
-from consentry.model.retention import CellSet, RetentionTerm, find_derivation
+from consentry.ir.plan import Fragment
 from consentry.protocol.approving import get_guard_keys
+from consentry.wire.consent import Attempt, Scope
+from consentry.wire.records import POLICY_PREFIX, DecisionRecord, ScopeGeneration, get_sequence_key
+from consentry.wire.retention import CellSet, RetentionTerm, find_derivation
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)

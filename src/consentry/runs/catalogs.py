@@ -10,8 +10,8 @@ from collections.abc import Iterable, Sequence
 
 from consentry.consent.messages import CATALOG_LIFETIME_SECONDS, GetCatalog, InvalidateCatalog
 from consentry.consent.resources import Resources
-from consentry.model.storage import Catalog, PublishedTable
 from consentry.runs.routing import Router
+from consentry.wire.storage import Catalog, PublishedTable
 
 _STALE_CATALOG_DELAY_SECONDS = 1.0
 

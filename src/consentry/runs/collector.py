@@ -7,7 +7,6 @@ from consentry.consent.contracts import SignedContract
 from consentry.consent.messages import ApprovalReply, RequestApproval
 from consentry.consent.resources import Resources
 from consentry.escrow.waits import get_wait_reason
-from consentry.model.consent import Approval
 from consentry.model.errors import (
     ConsentryError,
     PermissionDeniedError,
@@ -15,14 +14,15 @@ from consentry.model.errors import (
     RefusedError,
     UnavailableError,
 )
-from consentry.model.runs import RunRecord
-from consentry.model.signing import Signed
-from consentry.model.tasks import Backoff, gather_or_cancel, wait_for_first
-from consentry.model.views import WaitReason
 from consentry.protocol.issuing import check_members
 from consentry.runs.polling import ApprovalPoller
 from consentry.runs.progress import Progress
 from consentry.runs.routing import Router
+from consentry.runtime.tasks import Backoff, gather_or_cancel, wait_for_first
+from consentry.wire.consent import Approval
+from consentry.wire.runs import RunRecord
+from consentry.wire.signing import Signed
+from consentry.wire.views import WaitReason
 
 _POLL_INTERVAL_SECONDS_MAX = 30.0
 _APPROVAL_TIMEOUT_SECONDS = 30.0

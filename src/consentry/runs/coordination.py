@@ -10,17 +10,15 @@ from typing import ClassVar
 from msgspec import Struct
 from msgspec.structs import replace
 
-from consentry.consent.changes import ChangeLog
+from consentry.consent.approval.changes import ChangeLog
+from consentry.consent.approval.decisions import get_decision_prefix
+from consentry.consent.approval.validity import find_local_decision
 from consentry.consent.contracts import Contracts
-from consentry.consent.decisions import get_decision_prefix
-from consentry.consent.issued import IssuedPermits
 from consentry.consent.messages import AnnounceResult, NotifyChange, Ping, ReportApprovals
+from consentry.consent.permits.issued import IssuedPermits
 from consentry.consent.resources import Resources
-from consentry.consent.validity import find_local_decision
 from consentry.escrow.messages import ReportWait
 from consentry.ledger.interface import Record
-from consentry.model.api import WAIT_SECONDS_MAX
-from consentry.model.contract import is_recipient
 from consentry.model.encoding import decode
 from consentry.model.errors import (
     NotFoundError,
@@ -30,16 +28,6 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import NodeId
-from consentry.model.runs import (
-    Outcome,
-    ResultReference,
-    RunRecord,
-    get_outcome_key,
-    get_requester,
-    get_run_key,
-)
-from consentry.model.tasks import retry_while_unavailable
-from consentry.model.views import RunStatus
 from consentry.runs.driver import Driver, read_outcome
 from consentry.runs.open_runs import RUN_GROUP, OpenRuns
 from consentry.runs.polling import ApprovalPoller
@@ -50,8 +38,20 @@ from consentry.runs.window import RunWindow
 from consentry.runs.withdrawals import Withdrawals
 from consentry.runtime.cache import LruCache
 from consentry.runtime.overload import get_confirmation_seconds
+from consentry.runtime.tasks import retry_while_unavailable
 from consentry.transport.hedging import call_member, hedge
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request
+from consentry.wire.api import WAIT_SECONDS_MAX
+from consentry.wire.contract import is_recipient
+from consentry.wire.runs import (
+    Outcome,
+    ResultReference,
+    RunRecord,
+    get_outcome_key,
+    get_requester,
+    get_run_key,
+)
+from consentry.wire.views import RunStatus
 
 RUNNING_COUNT_MAX = 512
 _RUNNING_COUNT_PER_USER_MIN = 16  # Admitted past that count, up to twice the count

@@ -7,14 +7,12 @@ from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
-from consentry.consent.attempts import Attempts, HeldAttempt, MemberUnavailableError
 from consentry.consent.messages import CheckMajority, CheckReceipts, EndDelivery
+from consentry.consent.permits.attempts import Attempts, HeldAttempt, MemberUnavailableError
 from consentry.consent.resources import Resources
 from consentry.escrow.messages import DeliveryClosedError, OpenDelivery, ReadDelivery, ResultChunk
 from consentry.escrow.waits import get_wait_reason
 from consentry.ledger.interface import Record
-from consentry.model.consent import DeliveryEnd
-from consentry.model.contract import is_recipient
 from consentry.model.errors import (
     AuthenticationError,
     ConflictError,
@@ -26,13 +24,15 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import NodeId, User
-from consentry.model.runs import ResultReference, get_requester
-from consentry.model.tasks import Backoff, gather_or_cancel, wait_for_first
-from consentry.model.views import RunStatus
 from consentry.runs.coordination import Coordinator, RunReport, create_not_recipient_error
 from consentry.runs.refusals import check_contract_end, record_refusal
+from consentry.runtime.tasks import Backoff, gather_or_cancel, wait_for_first
 from consentry.transport.hedging import call_from_node, hedge, rank_from_node
 from consentry.transport.interface import Peer, Request
+from consentry.wire.consent import DeliveryEnd
+from consentry.wire.contract import is_recipient
+from consentry.wire.runs import ResultReference, get_requester
+from consentry.wire.views import RunStatus
 
 _RECEIPT_PREFIX = "receipt/"
 _ATTEMPTS_PER_CHUNK = 4

@@ -5,21 +5,15 @@ from collections.abc import Callable, Sequence
 
 from msgspec import structs
 
+from consentry.consent.approval.reviews import check_conditions
+from consentry.consent.approval.schemas import compute_schema_digest
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.messages import PrestartTemplate
 from consentry.consent.resources import Resources
-from consentry.consent.reviews import check_conditions
-from consentry.consent.schemas import compute_schema_digest
-from consentry.model.column_types import unite_types
-from consentry.model.contract import CONTRACT_FORMAT_VERSION, Contract, ContractDraft, ReuseTerms
-from consentry.model.conversion import suggest_name
-from consentry.model.durations import parse_duration
-from consentry.model.encoding import compute_digest
-from consentry.model.errors import InvalidContractError, UnavailableError
-from consentry.model.flows import create_flows
-from consentry.model.identity import User
-from consentry.model.parameters import create_parameters
-from consentry.model.plan import (
+from consentry.contracts.column_types import unite_types
+from consentry.contracts.parameters import create_parameters
+from consentry.contracts.table_rules import UNDETERMINED_TYPE
+from consentry.ir.plan import (
     RESULT_QUERY,
     Column,
     GroupGuard,
@@ -27,14 +21,20 @@ from consentry.model.plan import (
     PlanRequest,
     TableSchema,
 )
-from consentry.model.storage import Catalog, PublishedTable
-from consentry.model.tables import UNDETERMINED_TYPE
+from consentry.model.conversion import suggest_name
+from consentry.model.durations import parse_duration
+from consentry.model.encoding import compute_digest
+from consentry.model.errors import InvalidContractError, UnavailableError
+from consentry.model.identity import User
 from consentry.policy.document import matches_member
 from consentry.runs.catalogs import Catalogs
 from consentry.runs.routing import ESCROW_AFFINITY, Router
 from consentry.runs.type_conflicts import check_draft
 from consentry.runtime.priority import attribute_work
 from consentry.transport.interface import Lane, Peer
+from consentry.wire.contract import CONTRACT_FORMAT_VERSION, Contract, ContractDraft, ReuseTerms
+from consentry.wire.flows import create_flows
+from consentry.wire.storage import Catalog, PublishedTable
 
 _DEFAULT_ESCROW_COUNT = 4
 

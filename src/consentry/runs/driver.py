@@ -28,15 +28,6 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import NodeId
-from consentry.model.runs import (
-    Outcome,
-    ResultReference,
-    RunRecord,
-    get_outcome_key,
-    get_proposal_key,
-)
-from consentry.model.tasks import Backoff, retry_while_unavailable, wait_for_first
-from consentry.model.views import RunStatus
 from consentry.runs.collector import ApprovalCollector
 from consentry.runs.placement import Placement, place_run
 from consentry.runs.polling import ApprovalPoller
@@ -45,7 +36,16 @@ from consentry.runs.retries import RetryPolicy
 from consentry.runs.routing import Router
 from consentry.runs.status import create_status
 from consentry.runs.window import RunWindow
+from consentry.runtime.tasks import Backoff, retry_while_unavailable, wait_for_first
 from consentry.transport.hedging import hedge
+from consentry.wire.runs import (
+    Outcome,
+    ResultReference,
+    RunRecord,
+    get_outcome_key,
+    get_proposal_key,
+)
+from consentry.wire.views import RunStatus
 
 _DELEGATION_SECONDS = 2.0
 _CONGESTED_DELEGATION_SECONDS = 8.0

@@ -5,15 +5,15 @@ from contextlib import suppress
 from consentry.consent.contracts import SignedContract
 from consentry.consent.messages import DecisionPreview, PreviewDecision
 from consentry.consent.resources import Resources
+from consentry.contracts.description import describe_flows, summarize_contract
+from consentry.contracts.hashes import get_function_hash, get_template_hash
+from consentry.contracts.suggestions import suggest_reductions
 from consentry.escrow.messages import PreviewReuse
-from consentry.model.description import describe_flows, summarize_contract
 from consentry.model.errors import ConsentryError, UnavailableError
-from consentry.model.hashes import get_function_hash, get_template_hash
-from consentry.model.suggestions import suggest_reductions
-from consentry.model.tasks import gather_or_cancel
-from consentry.model.views import ExpectedDecision, Explanation
 from consentry.runs.routing import ESCROW_AFFINITY
+from consentry.runtime.tasks import gather_or_cancel
 from consentry.transport.hedging import call_member
+from consentry.wire.views import ExpectedDecision, Explanation
 
 _PREVIEW_TIMEOUT_SECONDS = 3.0
 

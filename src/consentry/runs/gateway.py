@@ -7,9 +7,8 @@ from functools import partial
 
 from consentry.consent.contracts import Contracts, SignedContract, get_contract_key
 from consentry.consent.resources import Resources
+from consentry.contracts.drafts import draft_to_document
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
-from consentry.model.contract import ContractDraft, is_recipient
-from consentry.model.drafts import draft_to_document
 from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import (
     NotFoundError,
@@ -19,10 +18,6 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import User
-from consentry.model.runs import Outcome, RunRecord, get_requester, get_run_key
-from consentry.model.storage import Catalog
-from consentry.model.tasks import gather_or_cancel
-from consentry.model.views import Explanation, RunEvent, RunStatus
 from consentry.runs.catalogs import Catalogs
 from consentry.runs.coordination import Coordinator, RunReport, create_not_recipient_error
 from consentry.runs.drafting import Drafter
@@ -32,6 +27,11 @@ from consentry.runs.listing import ListReceivedRuns, ReceivedRuns, matches_searc
 from consentry.runs.recipient_index import RUN_TOPIC, index_run
 from consentry.runs.refusals import add_later_refusals
 from consentry.runs.submissions import Submission, Submissions
+from consentry.runtime.tasks import gather_or_cancel
+from consentry.wire.contract import ContractDraft, is_recipient
+from consentry.wire.runs import Outcome, RunRecord, get_requester, get_run_key
+from consentry.wire.storage import Catalog
+from consentry.wire.views import Explanation, RunEvent, RunStatus
 
 _EVENTS_TIMEOUT_SECONDS = 0.5
 

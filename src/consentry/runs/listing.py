@@ -7,12 +7,12 @@ from typing import Annotated
 from msgspec import Meta
 
 from consentry.consent.resources import Resources
-from consentry.model.api import PAGE_SIZE_MAX
-from consentry.model.runs import RunRecord, get_requester
-from consentry.model.tasks import gather_or_cancel
 from consentry.runs.coordination import Coordinator, RunReport
 from consentry.runs.recipient_index import RECIPIENT_TOPIC, complete_index, get_index_key
+from consentry.runtime.tasks import gather_or_cancel
 from consentry.transport.interface import Peer, Request
+from consentry.wire.api import PAGE_SIZE_MAX
+from consentry.wire.runs import RunRecord, get_requester
 
 _TIMEOUT_SECONDS = 3.0
 

@@ -5,7 +5,7 @@ from collections import defaultdict
 
 from consentry.ledger.interface import Ledger, Record
 from consentry.model.encoding import decode
-from consentry.model.runs import RunRecord, get_outcome_key, get_run_key
+from consentry.wire.runs import RunRecord, get_outcome_key, get_run_key
 
 RUN_GROUP = "run"
 

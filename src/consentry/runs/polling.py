@@ -11,13 +11,13 @@ from collections.abc import Collection
 from contextlib import suppress
 from dataclasses import dataclass
 
-from consentry.consent.changes import Changes, ListChanges
+from consentry.consent.approval.changes import Changes, ListChanges
 from consentry.consent.resources import Resources
 from consentry.model.errors import ConsentryError, OverloadedError
 from consentry.model.identity import NodeId
-from consentry.model.rate_limit import RateLimiter
-from consentry.model.runs import RunRecord
+from consentry.runtime.rate_limit import RateLimiter
 from consentry.transport.hedging import hedge, rank_from_node
+from consentry.wire.runs import RunRecord
 
 _POLLS_PER_SECOND = 2
 _BURST_SECONDS = 30.0

@@ -4,10 +4,10 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Literal
 
-from consentry.model.environment import Environment
-from consentry.model.views import RunEvent, RunState, Timings, WaitReason
 from consentry.runs.window import WindowEntry
+from consentry.runtime.environment import Environment
 from consentry.runtime.timings import Stopwatch
+from consentry.wire.views import RunEvent, RunState, Timings, WaitReason
 
 _STALLS: tuple[WaitReason, ...] = ("outage", "overload", "disk", "retry", "roster", "version")
 

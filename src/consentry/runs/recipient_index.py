@@ -3,7 +3,7 @@
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import Record
 from consentry.model.encoding import decode
-from consentry.model.runs import RunRecord, get_requester, get_run_key
+from consentry.wire.runs import RunRecord, get_requester, get_run_key
 
 RUN_TOPIC = "run"
 RECIPIENT_TOPIC = "recipient"

@@ -4,14 +4,14 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
+from consentry.consent.approval.validity import DeliveryPreview, PreviewDeliveries
 from consentry.consent.resources import Resources
-from consentry.consent.validity import DeliveryPreview, PreviewDeliveries
 from consentry.model.encoding import decode
 from consentry.model.errors import ConsentryError, ErrorInfo, RefusalReason, RefusedError
-from consentry.model.runs import ResultReference
-from consentry.model.views import RunStatus
 from consentry.protocol.releasing import check_result_conditions
 from consentry.runs.coordination import RunReport
+from consentry.wire.runs import ResultReference
+from consentry.wire.views import RunStatus
 
 # An approver that is slower leaves the status as it is. A fetch still needs its permit.
 _TIMEOUT_SECONDS = 2.0

@@ -19,7 +19,7 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import NodeId
-from consentry.model.views import WaitReason
+from consentry.wire.views import WaitReason
 
 FAILURE_COUNT_MAX = 50
 _IMMEDIATE_RETRY_COUNT = 5

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 from consentry.consent.resources import Resources
 from consentry.model.identity import NodeId
-from consentry.runs.cut_links import CutLinks
+from consentry.runs.unreachable_peers import CutLinks
 from consentry.transport.hedging import hedge
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Request, ResponseT
 

@@ -3,8 +3,8 @@
 from collections.abc import Mapping, Sequence
 from typing import get_args
 
-from consentry.model.runs import Outcome, RunRecord, get_requester
-from consentry.model.views import Phase, RunEvent, RunState, RunStatus, Timings, WaitReason
+from consentry.wire.runs import Outcome, RunRecord, get_requester
+from consentry.wire.views import Phase, RunEvent, RunState, RunStatus, Timings, WaitReason
 
 _PHASES = get_args(Phase)
 

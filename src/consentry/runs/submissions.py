@@ -25,12 +25,12 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import User
-from consentry.model.runs import RefusedSubmission, RunRecord, get_run_key
-from consentry.model.views import RunStatus
 from consentry.runs.coordination import Coordinator
 from consentry.runs.open_runs import RUN_GROUP
 from consentry.runs.recipient_index import RUN_TOPIC, create_recipient_records
 from consentry.runtime.pacing import Pacer
+from consentry.wire.runs import RefusedSubmission, RunRecord, get_run_key
+from consentry.wire.views import RunStatus
 
 REFUSAL_COUNT_MAX = 100  # Per idempotency key, since each request reads all earlier refusals
 

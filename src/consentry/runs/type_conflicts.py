@@ -4,11 +4,11 @@ import re
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import combinations
 
-from consentry.engine.interface import Engine
-from consentry.model.column_types import list_read_columns, unite_types
+from consentry.contracts.column_types import list_read_columns, unite_types
+from consentry.ir.plan import Parameter, PlanRequest
 from consentry.model.errors import InvalidContractError
-from consentry.model.plan import Parameter, PlanRequest
-from consentry.model.storage import Catalog
+from consentry.wire.storage import Catalog
+from consentry.workers.interface import Engine
 
 
 async def check_draft(

@@ -9,21 +9,21 @@ from typing import Annotated
 
 from msgspec import Meta
 
-from consentry.consent.approvals import REVIEW_GROUP
+from consentry.consent.approval.approvals import REVIEW_GROUP
+from consentry.consent.approval.decisions import get_decision_prefix
 from consentry.consent.contracts import Contracts
-from consentry.consent.decisions import get_decision_prefix
 from consentry.consent.messages import WithdrawReview
 from consentry.consent.resources import Resources
 from consentry.escrow.messages import CancelRun
 from consentry.model.encoding import decode
 from consentry.model.errors import ConsentryError
 from consentry.model.identity import NodeId
-from consentry.model.records import DecisionRecord, get_sequence_key
-from consentry.model.runs import RunRecord, get_outcome_key, get_requester
-from consentry.model.tasks import gather_or_cancel, retry_while_unavailable
 from consentry.runs.routing import Router
+from consentry.runtime.tasks import gather_or_cancel, retry_while_unavailable
 from consentry.transport.hedging import call_member
 from consentry.transport.interface import Peer, Request
+from consentry.wire.records import DecisionRecord, get_sequence_key
+from consentry.wire.runs import RunRecord, get_outcome_key, get_requester
 
 _CANCELLATION_SECONDS = 10.0
 _SWEEP_INTERVAL_SECONDS = 120.0

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from typing import TypeVar
 
 from consentry.model.errors import OverloadedError
-from consentry.model.interruption import allow_interruption
+from consentry.runtime.interruption import allow_interruption
 from consentry.runtime.priority import Priority, PrioritySemaphore
 
 ResultT = TypeVar("ResultT")

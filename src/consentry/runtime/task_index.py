@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable, Coroutine, Hashable
 from typing import Any, Generic, TypeVar
 
-from consentry.model.tasks import TaskSet
+from consentry.runtime.tasks import TaskSet
 
 ResultT = TypeVar("ResultT")
 

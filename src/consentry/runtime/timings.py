@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from contextvars import ContextVar
 
-from consentry.model.views import Phase
+from consentry.wire.views import Phase
 
 _current_stopwatch: ContextVar["Stopwatch | None"] = ContextVar("stopwatch", default=None)
 

@@ -12,7 +12,7 @@ from blake3 import blake3
 
 from consentry.model.errors import InvalidRequestError
 from consentry.model.part_files import BLOCK_BYTES, compute_block_checksum
-from consentry.model.storage import Blob
+from consentry.wire.storage import Blob
 
 _BLOB_ID_PATTERN = re.compile(r"[0-9a-f]{32}")
 # A file's modification time is this from the start of its first sync until that has succeeded.

@@ -15,12 +15,11 @@ from consentry.ledger.archive.format import MANIFEST_PREFIX
 from consentry.ledger.confirmed_time import ConfirmedTime
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import encode
-from consentry.model.environment import Environment
 from consentry.model.errors import DiskWriteError, NotFoundError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.part_files import CorruptPartError, PartFile
-from consentry.model.storage import Blob
-from consentry.model.tasks import Backoff, TaskSet, gather_or_cancel, retry_while_unavailable
+from consentry.runtime.environment import Environment
+from consentry.runtime.tasks import Backoff, TaskSet, gather_or_cancel, retry_while_unavailable
 from consentry.tables.records import (
     BLOB_GROUP,
     BLOB_PREFIX,
@@ -30,6 +29,7 @@ from consentry.tables.records import (
 )
 from consentry.tables.replica import CHUNK_BYTES, BlobReplica, LostBlobError, StoreBlob
 from consentry.transport.interface import Transport
+from consentry.wire.storage import Blob
 
 SWEEP_INTERVAL_SECONDS = 3600.0
 SCRUB_INTERVAL_SECONDS = 7 * 86400.0

@@ -11,18 +11,11 @@ from consentry.ledger.confirmed_time import CLOCK_SKEW_SECONDS_MAX
 from consentry.ledger.interface import Ledger, Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome, add_audit_listener
 from consentry.model.encoding import decode, encode
-from consentry.model.environment import Environment
 from consentry.model.errors import NotFoundError, StaleRequestError, UnavailableError
 from consentry.model.part_files import CorruptPartError
-from consentry.model.records import (
-    AUDIT_TOPIC,
-    EventRecord,
-    get_audit_index_fields,
-    get_sequence_key,
-)
-from consentry.model.storage import TableInfo
-from consentry.model.tasks import TaskSet
 from consentry.runtime.cache import LruCache
+from consentry.runtime.environment import Environment
+from consentry.runtime.tasks import TaskSet
 from consentry.tables.change_lock import (
     APPEND_DELAY_SECONDS_MAX,
     RESERVATION_SECONDS,
@@ -42,6 +35,13 @@ from consentry.tables.records import (
     TimeCorrection,
     decode_value,
 )
+from consentry.wire.records import (
+    AUDIT_TOPIC,
+    EventRecord,
+    get_audit_index_fields,
+    get_sequence_key,
+)
+from consentry.wire.storage import TableInfo
 
 _SNAPSHOT_CACHE_SIZE = 256
 _BARRIER_COUNT_MAX = 1000

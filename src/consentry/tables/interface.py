@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Protocol
 
 from consentry.model.part_files import PartFile
-from consentry.model.storage import Blob, TableInfo
+from consentry.wire.storage import Blob, TableInfo
 
 
 class BlobStore(Protocol):

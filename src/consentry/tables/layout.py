@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from consentry.model.tables import PART_BYTES_TARGET, PART_ROWS_TARGET
+from consentry.contracts.table_rules import PART_BYTES_TARGET, PART_ROWS_TARGET
 from consentry.tables.records import Part
 
 MERGE_PART_COUNT_MIN = 8

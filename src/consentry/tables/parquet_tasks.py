@@ -9,17 +9,17 @@ import duckdb
 import pyarrow
 from blake3 import blake3
 
-from consentry.engine.database import Cursor, open_cursor
-from consentry.engine.linux import create_memory_file
-from consentry.engine.part_file_system import format_relation, mount_parts
+from consentry.columnar.parquet_checks import check_page_checksums, find_inexact_columns
+from consentry.columnar.part_options import choose_part_options
+from consentry.contracts.table_rules import ROW_GROUP_SIZE, check_column_names
+from consentry.ir.plan import Column
 from consentry.model.errors import InvalidRequestError, UnavailableError
-from consentry.model.parquet_checks import check_page_checksums, find_inexact_columns
 from consentry.model.part_files import PartFile, PartTooWideError
-from consentry.model.part_options import choose_part_options
-from consentry.model.plan import Column
 from consentry.model.sql import quote_identifier
-from consentry.model.storage import PartDescription
-from consentry.model.tables import ROW_GROUP_SIZE, check_column_names
+from consentry.wire.storage import PartDescription
+from consentry.workers.database import Cursor, open_cursor
+from consentry.workers.linux import create_memory_file
+from consentry.workers.part_file_system import format_relation, mount_parts
 
 _READ_PART = "read_parquet($paths, hive_partitioning = false)"
 

@@ -6,19 +6,17 @@ from typing import TypeVar
 
 from blake3 import blake3
 
-from consentry.engine.interface import Engine
+from consentry.ir.plan import Column
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.ledger.requests import RequestOutcome
 from consentry.model.encoding import encode
-from consentry.model.environment import Environment
 from consentry.model.errors import (
     CorruptFileError,
     NotFoundError,
     StaleRequestError,
     UnavailableError,
 )
-from consentry.model.plan import Column
-from consentry.model.storage import PartDescription
+from consentry.runtime.environment import Environment
 from consentry.tables.blobs import ReplicatedBlobStore
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.records import (
@@ -32,10 +30,12 @@ from consentry.tables.records import (
     Upload,
     decode_value,
 )
+from consentry.wire.storage import PartDescription
+from consentry.workers.interface import Engine
 
 ResultT = TypeVar("ResultT")
 
-_TASK_MODULE = "consentry.tables.parquet_tasks"
+_TASK_MODULE = "tables.parquet_tasks"
 _READ_BATCH_SIZE = 500
 # Scans and rewrites leave one of the engine's task workers to the uploads.
 _UPKEEP_TASKS_MAX = 3

@@ -11,9 +11,9 @@ from itertools import pairwise
 
 from msgspec.structs import replace
 
+from consentry.contracts.validation import DURATION_SECONDS_MAX
 from consentry.ledger.confirmed_time import CLOCK_SKEW_SECONDS_MAX
-from consentry.model.tasks import gather_or_cancel
-from consentry.model.validation import DURATION_SECONDS_MAX
+from consentry.runtime.tasks import gather_or_cancel
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.parts import PartStore, get_column_names
 from consentry.tables.records import CatalogVersion, Part, Purge, PurgeReference, Snapshot

@@ -16,12 +16,12 @@ from typing import TypeVar
 
 from msgspec import Struct
 
+from consentry.ir.plan import Column
 from consentry.ledger.interface import Record
 from consentry.model.encoding import decode
 from consentry.model.errors import ConsentryError
-from consentry.model.plan import Column
-from consentry.model.records import EventRecord
-from consentry.model.storage import Blob, TableInfo
+from consentry.wire.records import EventRecord
+from consentry.wire.storage import Blob, TableInfo
 
 ValueT = TypeVar("ValueT", bound="StoredValue")
 

@@ -4,11 +4,11 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
-from consentry.model.tasks import gather_or_cancel
+from consentry.runtime.tasks import gather_or_cancel
 from consentry.tables.parts import PartStore
 from consentry.tables.records import CatalogVersion, LoadSpan, Part, Snapshot, Upload
 
-_TASK_MODULE = "consentry.tables.upkeep_tasks"
+_TASK_MODULE = "tables.mutation_tasks"
 _PARTS_PER_COUNT = 8
 _UNLISTED_LOAD_ID = ""  # Of the rows before `Snapshot.loads`
 

@@ -3,16 +3,16 @@
 from collections.abc import Sequence
 from typing import Any
 
+from consentry.contracts.table_rules import LoadRequest, unite_columns
 from consentry.ledger.interface import Ledger
 from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import ConflictError
-from consentry.model.records import EventRecord
-from consentry.model.tables import LoadRequest, unite_columns
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.parts import PartStore
 from consentry.tables.records import EVENT_PREFIX, Snapshot, Upload
+from consentry.wire.records import EventRecord
 
-_TASK_MODULE = "consentry.tables.parquet_tasks"
+_TASK_MODULE = "tables.parquet_tasks"
 
 
 class RepeatedLoads:

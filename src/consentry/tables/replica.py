@@ -9,16 +9,16 @@ from functools import partial
 from pathlib import Path
 from typing import Any, ClassVar, TypeVar
 
-from consentry.model.environment import Environment
 from consentry.model.errors import DiskWriteError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.part_files import PartFile
-from consentry.model.storage import DISK_RESERVE_BYTES, Blob
-from consentry.model.tasks import TaskSet
+from consentry.runtime.environment import Environment
 from consentry.runtime.task_index import TaskIndex
+from consentry.runtime.tasks import TaskSet
 from consentry.tables.blob_files import BlobDirectory, VerifiedCopy, append_bytes
 from consentry.transport.hedging import hedge
 from consentry.transport.interface import Lane, Peer, Request, Transport
+from consentry.wire.storage import DISK_RESERVE_BYTES, Blob
 
 CHUNK_BYTES = 1 << 20
 # A fingerprint does not reveal a media error, so a verification also expires with time. That bounds

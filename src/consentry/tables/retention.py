@@ -6,8 +6,8 @@ from collections.abc import Iterable, Sequence
 from msgspec.structs import replace
 
 from consentry.ledger.confirmed_time import CLOCK_SKEW_SECONDS_MAX
-from consentry.model.environment import Environment
 from consentry.model.errors import ConflictError
+from consentry.runtime.environment import Environment
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.parts import PartStore
 from consentry.tables.records import CatalogVersion, Upload

@@ -6,12 +6,18 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from consentry.engine.interface import Engine
+from consentry.contracts.table_rules import (
+    LoadMode,
+    LoadRequest,
+    UploadedPart,
+    normalize_table_name,
+    unite_columns,
+)
+from consentry.ir.plan import Column
 from consentry.ledger.confirmed_time import CLOCK_SKEW_SECONDS_MAX
 from consentry.ledger.interface import Ledger
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.encoding import compute_digest
-from consentry.model.environment import Environment
 from consentry.model.errors import (
     ConflictError,
     InvalidRequestError,
@@ -21,20 +27,12 @@ from consentry.model.errors import (
 )
 from consentry.model.identity import User
 from consentry.model.part_files import PartFile, PartTooWideError
-from consentry.model.plan import Column
-from consentry.model.records import EventRecord
-from consentry.model.storage import TableInfo
-from consentry.model.tables import (
-    LoadMode,
-    LoadRequest,
-    UploadedPart,
-    normalize_table_name,
-    unite_columns,
-)
-from consentry.model.tasks import TaskSet
+from consentry.runtime.environment import Environment
+from consentry.runtime.tasks import TaskSet
 from consentry.tables.blobs import ReplicatedBlobStore
 from consentry.tables.catalog import VersionedCatalog, add_barrier
 from consentry.tables.layout import find_merge_start
+from consentry.tables.mutations import TableUpkeep
 from consentry.tables.parts import PartStore
 from consentry.tables.records import CatalogVersion, LoadSpan, Snapshot, Upload
 from consentry.tables.repeated_loads import RepeatedLoads
@@ -42,7 +40,9 @@ from consentry.tables.replica import LostBlobError
 from consentry.tables.retention import check_uploads, delete_expired_parts
 from consentry.tables.staleness import check_expected_snapshot, get_snapshot_id
 from consentry.tables.time_corrections import correct_replacement_time
-from consentry.tables.upkeep import TableUpkeep
+from consentry.wire.records import EventRecord
+from consentry.wire.storage import TableInfo
+from consentry.workers.interface import Engine
 
 RETENTION_INTERVAL_SECONDS = 6 * 3600.0
 TABLE_COUNT_MAX = 1000

@@ -8,8 +8,8 @@ import asyncio
 from msgspec.structs import replace
 
 from consentry.ledger.confirmed_time import CLOCK_SKEW_SECONDS_MAX, ConfirmedTime
-from consentry.model.environment import Environment
 from consentry.model.errors import UnavailableError
+from consentry.runtime.environment import Environment
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.records import CatalogVersion, Snapshot, TimeCorrection
 

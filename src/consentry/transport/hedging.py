@@ -8,8 +8,8 @@ from typing import Generic, TypeVar
 
 from consentry.model.errors import NotFoundError, UnavailableError
 from consentry.model.identity import NodeId
-from consentry.model.tasks import wait_for_first
 from consentry.runtime.overload import confirm_silence, get_confirmation_seconds
+from consentry.runtime.tasks import wait_for_first
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Request, Transport
 
 ResultT = TypeVar("ResultT")

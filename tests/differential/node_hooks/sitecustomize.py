@@ -8,27 +8,27 @@ import sys
 from importlib import import_module
 
 _NODE_THRESHOLDS = {
-    "engine.scanners": {"_ESTIMATED_BYTES_MIN": 0},
-    "engine.scan_cache": {"_FREE_BYTES_MIN": 0},
-    "engine.scan_tasks": {
+    "owner.scan.scanners": {"_ESTIMATED_BYTES_MIN": 0},
+    "owner.scan.cache": {"_FREE_BYTES_MIN": 0},
+    "owner.scan.tasks": {
         "_TASK_COST": 1000,
         "_AGGREGATED_ROW_COUNT_MAX": 30,
         "_BUCKET_BYTES_TARGET": 100,
         "_SELECTIVE_ROW_BYTES_MAX": 4,
     },
-    "engine.transfer": {"_PARALLEL_COST_MIN": 1000},
-    "owner.stripes": {"_OUTPUT_BYTES_PER_STRIPE": 300, "_FILTERED_BYTES_PER_KEY_BYTE": 1},
+    "owner.scan.transfer": {"_PARALLEL_COST_MIN": 1000},
+    "owner.part_ranges": {"_OUTPUT_BYTES_PER_STRIPE": 300, "_FILTERED_BYTES_PER_KEY_BYTE": 1},
 }
 _WORKER_THRESHOLDS = {
-    "engine.worker.estimates": {"_SAMPLE_ROW_COUNT": 8, "_SAMPLED_OUTPUT_BYTES_MIN": 300},
-    "engine.worker.segments": {"_PACKED_ROW_COUNTS": range(8, (1 << 17) + 1)},
-    "engine.worker.segment_filters": {
+    "owner.scan.estimates": {"_SAMPLE_ROW_COUNT": 8, "_SAMPLED_OUTPUT_BYTES_MIN": 300},
+    "streams.codec.segments": {"_PACKED_ROW_COUNTS": range(8, (1 << 17) + 1)},
+    "escrow.compute.segment_filters": {
         "_TARGET_ROWS_PER_KEY_MIN": 1,
         "_TARGET_ROWS_PER_SOURCE_ROW_MIN": 1,
         "_TARGET_ROW_COUNT_MIN": 1,
     },
-    "engine.worker.sources": {"_SMALL_TABLE_STORED_BYTES_MAX": 0},
-    "planner.stages.estimates": {"LARGE_ROW_COUNT": 10},
+    "owner.scan.sources": {"_SMALL_TABLE_STORED_BYTES_MAX": 0},
+    "planner.distribution.estimates": {"LARGE_ROW_COUNT": 10},
 }
 
 
@@ -40,7 +40,7 @@ def _set_thresholds(thresholds):
 
 
 def _report_cache_hits():
-    from consentry.engine.scan_cache import ScanCache
+    from consentry.owner.scan.cache import ScanCache
 
     open_output = ScanCache.open_output
 
@@ -56,7 +56,7 @@ try:
     if "consentry.devtools.supervisor" in sys.orig_argv:
         _set_thresholds(_NODE_THRESHOLDS)
         _report_cache_hits()
-    elif "consentry.engine.worker.main" in sys.orig_argv:
+    elif "consentry.engine.worker_main" in sys.orig_argv:
         _set_thresholds(_WORKER_THRESHOLDS)
 except Exception as error:  # Python would report it, and continue with the default thresholds.
     sys.exit(f"cannot lower the thresholds: {error!r}")

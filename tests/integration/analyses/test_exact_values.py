@@ -8,7 +8,7 @@ import pytest
 
 import consentry
 from consentry.cli import results
-from tests.integration.engine.harness import create_scan, read_scan
+from tests.support.engine import create_scan, read_scan
 
 TIMEOUT_SECONDS = 60
 CONTAINERS = [

@@ -6,7 +6,7 @@ import pytest
 import consentry
 from consentry.devtools.demo import approve_when_pending
 from consentry.devtools.pooled import find_difference
-from tests.unit.api.stubs import wait_until
+from tests.support.api.stubs import wait_until
 
 
 def test_analyst_flow(alliance, pooled, contract):

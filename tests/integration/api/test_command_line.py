@@ -7,7 +7,7 @@ from pyarrow import parquet
 
 from consentry.cli.main import main
 from consentry.devtools.pooled import find_difference
-from tests.unit.api.stubs import wait_until
+from tests.support.api.stubs import wait_until
 
 
 @pytest.fixture

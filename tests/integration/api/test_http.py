@@ -8,7 +8,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from consentry.client.profile import load_profile
 from consentry.devtools.pooled import find_difference
-from tests.unit.api.http_client import get_headers, open_connection, send_request
+from tests.support.api.http_client import get_headers, open_connection, send_request
 
 
 @pytest.fixture

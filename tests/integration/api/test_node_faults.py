@@ -5,8 +5,8 @@ from click.testing import CliRunner
 import consentry
 from consentry.cli.main import main
 from consentry.client.profile import load_profile
-from tests.unit.api.http_client import send_request
-from tests.unit.api.stubs import wait_until
+from tests.support.api.http_client import send_request
+from tests.support.api.stubs import wait_until
 
 
 @pytest.fixture(scope="module")

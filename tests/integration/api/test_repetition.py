@@ -10,9 +10,9 @@ from click.testing import CliRunner
 
 import consentry
 from consentry.cli.main import main
-from consentry.model.drafts import parse_draft
-from consentry.model.repetition import create_form
-from tests.integration.consent.helpers import create_contract, wait_for_review
+from consentry.contracts.drafts import parse_draft
+from consentry.contracts.repetition import create_form
+from tests.support.alliances import create_contract, wait_for_review
 
 SQL = "SELECT $amount AS amount, $day AS day FROM bank_01.accounts LIMIT 1"
 

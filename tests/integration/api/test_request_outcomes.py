@@ -15,8 +15,8 @@ import consentry
 from consentry.model.membership import RosterChange
 from consentry.node.api.openapi import create_description
 from consentry.node.api.server import ROUTES
-from tests.unit.api.http_client import get_headers, open_connection, send_request
-from tests.unit.api.stubs import wait_until
+from tests.support.api.http_client import get_headers, open_connection, send_request
+from tests.support.api.stubs import wait_until
 
 BANK, OTHER_BANK = "bank_01", "bank_02"
 POLICY = {"trusted_escrows": [BANK], "host_for": [BANK]}

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 import consentry
 from consentry.devtools.pooled import find_difference
 from consentry.model.errors import ConflictError, PermissionDeniedError
-from tests.integration.consent.helpers import (
+from tests.support.alliances import (
     OWNERS,
     TIMEOUT_SECONDS,
     assert_refused,

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 import pyarrow
 import pytest
 
-from tests.integration.consent.helpers import (
+from tests.support.alliances import (
     TIMEOUT_SECONDS,
     assert_refused,
     create_contract,

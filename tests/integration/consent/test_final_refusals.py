@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.integration.consent.helpers import (
+from tests.support.alliances import (
     TIMEOUT_SECONDS,
     assert_pooled_result,
     assert_refused,

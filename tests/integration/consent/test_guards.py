@@ -6,7 +6,7 @@ from click.testing import CliRunner
 
 import consentry
 from consentry.cli.main import main
-from tests.integration.consent.helpers import (
+from tests.support.alliances import (
     TIMEOUT_SECONDS,
     assert_refused,
     create_contract,

@@ -4,7 +4,7 @@ from contextlib import suppress
 
 import pytest
 
-from tests.integration.consent.helpers import TIMEOUT_SECONDS, create_contract, create_policy
+from tests.support.alliances import TIMEOUT_SECONDS, create_contract, create_policy
 
 
 @pytest.fixture(scope="module")

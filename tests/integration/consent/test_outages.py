@@ -10,7 +10,7 @@ import pytest
 
 import consentry
 from consentry.model.errors import UnavailableError
-from tests.integration.consent.helpers import (
+from tests.support.alliances import (
     TIMEOUT_SECONDS,
     create_contract,
     create_purpose,

@@ -20,12 +20,9 @@ from consentry.consent.messages import (
     RequestPermit,
     WithdrawReview,
 )
-from consentry.engine.config import EngineConfig
 from consentry.engine.service import WorkerEngine
 from consentry.escrow.messages import Level, Offer, ProbeEscrow
-from consentry.model.consent import Approval, Attempt, Permit
 from consentry.model.encoding import encode
-from consentry.model.environment import Environment
 from consentry.model.errors import (
     InvalidContractError,
     InvalidRequestError,
@@ -33,13 +30,16 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import NodeId, Roster
-from consentry.model.records import PermitSet
-from consentry.model.signing import Signer
 from consentry.node.config import load_config, load_secrets
 from consentry.node.roster_store import read_bootstrap_roster
+from consentry.runtime.environment import Environment
 from consentry.transport.network import TlsTransport
 from consentry.transport.tls import TlsIdentity
-from tests.integration.consent.helpers import TIMEOUT_SECONDS, create_contract, create_policy
+from consentry.wire.consent import Approval, Attempt, Permit
+from consentry.wire.records import PermitSet
+from consentry.wire.signing import Signer
+from consentry.workers.config import EngineConfig
+from tests.support.alliances import TIMEOUT_SECONDS, create_contract, create_policy
 
 OWNERS = ["bank_01", "bank_02"]
 OWNER_NODE = NodeId("bank_01", 0)

@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 import pytest
 
 from consentry.client.profile import load_profile
-from tests.integration.consent.helpers import TIMEOUT_SECONDS, create_contract
+from tests.support.alliances import TIMEOUT_SECONDS, create_contract
 
 SQL = """SELECT sha256(t.transaction_id || '-' || r.range) AS digest
 FROM bank_02.transactions t, range(50) r"""

@@ -12,7 +12,7 @@ import pytest
 from consentry.client.profile import load_profile
 from consentry.model.errors import ConflictError, InvalidContractError
 from consentry.runs.submissions import REFUSAL_COUNT_MAX
-from tests.integration.consent.helpers import TIMEOUT_SECONDS, create_contract
+from tests.support.alliances import TIMEOUT_SECONDS, create_contract
 
 INVALID_CONTRACT = create_contract(sql="SELECT no_such_column FROM alliance.transactions")
 

@@ -3,7 +3,7 @@
 import pytest
 
 import consentry
-from tests.integration.consent.helpers import (
+from tests.support.alliances import (
     assert_refused,
     create_contract,
     create_policy,

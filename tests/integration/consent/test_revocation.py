@@ -2,7 +2,7 @@ import pytest
 
 import consentry
 from consentry.model.errors import NotFoundError
-from tests.integration.consent.helpers import (
+from tests.support.alliances import (
     TIMEOUT_SECONDS,
     assert_refused,
     create_contract,

@@ -3,7 +3,7 @@
 import pytest
 
 from consentry.model.errors import NotFoundError
-from tests.integration.consent.helpers import (
+from tests.support.alliances import (
     TIMEOUT_SECONDS,
     assert_refused,
     create_contract,

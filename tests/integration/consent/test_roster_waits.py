@@ -3,7 +3,7 @@
 import pytest
 
 from consentry.devtools.pooled import find_difference
-from tests.integration.consent.helpers import (
+from tests.support.alliances import (
     TIMEOUT_SECONDS,
     create_contract,
     create_policy,

@@ -6,13 +6,13 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from consentry.client.profile import load_profile
-from tests.integration.consent.helpers import (
+from tests.support.alliances import (
     TIMEOUT_SECONDS,
     create_contract,
     create_policy,
     wait_until,
 )
-from tests.unit.api.http_client import send_request
+from tests.support.api.http_client import send_request
 
 ENDLESS_SQL = """
     WITH RECURSIVE r(n, a) AS (

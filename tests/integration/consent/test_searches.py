@@ -1,6 +1,6 @@
 """Lists that the nodes answer from indexes."""
 
-from tests.integration.consent.helpers import (
+from tests.support.alliances import (
     TIMEOUT_SECONDS,
     assert_refused,
     create_contract,

@@ -3,7 +3,7 @@
 import pyarrow
 import pytest
 
-from tests.integration.consent.helpers import (
+from tests.support.alliances import (
     TIMEOUT_SECONDS,
     create_contract,
     create_policy,

@@ -3,7 +3,7 @@
 import pyarrow
 import pytest
 
-from tests.integration.consent.helpers import (
+from tests.support.alliances import (
     TIMEOUT_SECONDS,
     assert_refused,
     create_contract,

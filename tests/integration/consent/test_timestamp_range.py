@@ -5,7 +5,7 @@ import datetime
 import pyarrow
 import pytest
 
-from tests.integration.consent.helpers import TIMEOUT_SECONDS, assert_refused, create_contract
+from tests.support.alliances import TIMEOUT_SECONDS, assert_refused, create_contract
 
 YEARS = {"bank_01": [2026], "bank_02": [2026, 2999]}
 SQL = """

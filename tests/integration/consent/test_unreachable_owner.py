@@ -6,7 +6,7 @@ import pyarrow as pa
 import pytest
 
 from consentry import RefusedError
-from tests.integration.consent.helpers import (
+from tests.support.alliances import (
     TIMEOUT_SECONDS,
     assert_refused,
     create_contract,

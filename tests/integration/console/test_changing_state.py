@@ -7,8 +7,8 @@ from playwright.sync_api import expect
 
 from consentry.client.profile import load_profile
 from consentry.model.errors import PolicyPendingError
-from tests.integration.consent.helpers import wait_for_review, wait_until
-from tests.integration.console.actions import click, submit_contract
+from tests.support.alliances import wait_for_review, wait_until
+from tests.support.console import click, submit_contract
 
 SQL = "SELECT count(*) FROM bank_01.accounts"
 

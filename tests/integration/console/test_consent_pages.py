@@ -2,9 +2,9 @@ import pyarrow
 from playwright.sync_api import expect
 
 from consentry.devtools.demo import approve_when_pending
-from tests.integration.consent.helpers import apply_as_both_officers, wait_for_review, wait_until
-from tests.integration.console.actions import click, download_file, submit_contract
 from tests.integration.console.conftest import POLICY
+from tests.support.alliances import apply_as_both_officers, wait_for_review, wait_until
+from tests.support.console import click, download_file, submit_contract
 
 MARKUP = '<img src="x" onerror="document.title=1"><b>bold</b>'
 SQL = """SELECT a.country, t.channel, count(*) AS transfer_count, sum(t.amount) AS total

@@ -6,8 +6,8 @@ import json
 from playwright.sync_api import expect
 
 from consentry.client.profile import load_profile
-from tests.integration.consent.helpers import wait_for_review
-from tests.integration.console.actions import click, download_file, submit_contract
+from tests.support.alliances import wait_for_review
+from tests.support.console import click, download_file, submit_contract
 
 SQL = "SELECT $amount + range AS n FROM (SELECT country FROM bank_01.accounts LIMIT 1), range(3)"
 

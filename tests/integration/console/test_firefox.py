@@ -13,7 +13,7 @@ import aiohttp
 import pytest
 
 from consentry.client.profile import load_profile
-from tests.integration.consent.helpers import wait_until
+from tests.support.alliances import wait_until
 
 FIND_ELEMENT = """async (selector, text, action, value) => {
     for (let count = 0; count < 600; count++) {

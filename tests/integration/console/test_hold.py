@@ -2,7 +2,7 @@ import shutil
 
 from playwright.sync_api import expect
 
-from tests.integration.console.actions import click
+from tests.support.console import click
 
 
 def test_officer_sees_and_ends_a_hold(alliance, open_console, save_screenshot, tmp_path):

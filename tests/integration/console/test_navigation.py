@@ -11,8 +11,8 @@ from consentry.cli.main import main
 from consentry.client.profile import load_profile
 from consentry.node.certificates import create_authority, issue_node_certificate
 from consentry.node.config import load_config
-from tests.integration.console.actions import click, submit_contract
-from tests.unit.api.oidc_provider import run_provider
+from tests.support.api.oidc_provider import run_provider
+from tests.support.console import click, submit_contract
 
 
 def test_every_page_of_every_role_renders(alliance, open_console, save_screenshot):

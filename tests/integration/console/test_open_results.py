@@ -2,7 +2,7 @@
 
 from playwright.sync_api import expect
 
-from tests.integration.console.actions import click, download_file, submit_contract
+from tests.support.console import click, download_file, submit_contract
 
 SQL = """SELECT unnest([10, 9, NULL, -100])::BIGNUM AS n
 FROM (SELECT country FROM bank_01.accounts LIMIT 1)"""

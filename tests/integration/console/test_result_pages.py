@@ -4,7 +4,7 @@ import re
 from playwright.sync_api import expect
 
 from consentry.model.text import escape_formula
-from tests.integration.console.actions import click, download_file, submit_contract
+from tests.support.console import click, download_file, submit_contract
 
 MARKUP = '<img src="x" onerror="document.title=1"><b>bold</b>'
 

@@ -5,8 +5,8 @@ import psutil
 import pytest
 import uvloop
 
-from consentry.engine.template import start_template
-from tests.integration.engine.harness import run_members
+from consentry.workers.fork_server import start_template
+from tests.support.engine import run_members
 
 
 @pytest.fixture(scope="session")

@@ -4,14 +4,14 @@ import duckdb
 import pytest
 from msgspec.structs import replace
 
-from consentry.engine.interface import BucketHash, Job, Relation, StagedInput, StageTask
-from consentry.engine.scanners import Scanners
-from consentry.model.contract import Conditions
+from consentry.ir.plan import Column, Plan, Query
+from consentry.ir.stages import TASK_INDEX_PARAMETER, Stage, StageInput, find_piece_indexes
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import ConflictError, RefusedError
-from consentry.model.plan import Column, Plan, Query
-from consentry.model.stages import TASK_INDEX_PARAMETER, Stage, StageInput, find_piece_indexes
-from tests.integration.engine.harness import create_scan, open_workspace, read_result
+from consentry.owner.scan.scanners import Scanners
+from consentry.wire.contract import Conditions
+from consentry.workers.interface import BucketHash, Job, Relation, StagedInput, StageTask
+from tests.support.engine import create_scan, open_workspace, read_result
 
 VALUES = {
     "n": ("BIGINT", "range"),

@@ -9,16 +9,16 @@ import pyarrow
 import pytest
 from msgspec.structs import replace
 
-from consentry.engine import database
-from consentry.engine.cell_messages import CopyRequest, LoadRequest
-from consentry.engine.interface import CellScan
-from consentry.engine.messages import SegmentFile
-from consentry.engine.worker import loader
-from consentry.engine.worker.cell_scans import iter_cell_segments
-from consentry.engine.worker.cells import CHUNK_ROW_COUNT
-from consentry.engine.worker.segments import decode_segment
-from consentry.model.plan import Column
-from tests.integration.engine.harness import create_part_scan, read_scan
+from consentry.escrow.store import cell_loader as loader
+from consentry.escrow.store.cell_messages import CopyRequest, LoadRequest
+from consentry.ir.plan import Column
+from consentry.owner.scan.cell_scans import iter_cell_segments
+from consentry.streams.codec.cells import CHUNK_ROW_COUNT
+from consentry.streams.codec.segments import decode_segment
+from consentry.workers import database
+from consentry.workers.interface import CellScan
+from consentry.workers.messages import SegmentFile
+from tests.support.engine import create_part_scan, read_scan
 
 ROW_COUNT = 2 * CHUNK_ROW_COUNT + 1000
 
@@ -143,7 +143,7 @@ def test_cells_without_types_are_not_used(escrow):
 
 def test_part_is_not_read_if_its_bounds_prove_the_filter(escrow, monkeypatch):
     expected, _ = escrow.load_rows(escrow.create_scan(["id", "reference"], "id >= 0"))
-    monkeypatch.setattr("consentry.engine.worker.cell_scans.open_source", None)
+    monkeypatch.setattr("consentry.owner.scan.cell_scans.open_source", None)
     rows, byte_count = escrow.load_rows(escrow.create_scan(["id", "reference"], "id < 1000000"))
     assert rows == expected
     assert byte_count < 300

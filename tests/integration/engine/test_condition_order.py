@@ -2,11 +2,11 @@
 
 import pytest
 
-from consentry.model.contract import Conditions
+from consentry.ir.plan import GroupGuard
 from consentry.model.errors import RefusalReason, RefusedError
-from consentry.model.plan import GroupGuard
-from tests.integration.engine.harness import run_analysis
+from consentry.wire.contract import Conditions
 from tests.integration.engine.test_functions import create_function
+from tests.support.engine import run_analysis
 
 ROWS_SQL = "SELECT range AS id, 100 + range AS balance FROM range(20)"
 FUNCTIONS = [None, create_function("return context.read()")]

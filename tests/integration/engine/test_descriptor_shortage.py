@@ -6,16 +6,16 @@ from array import array
 
 import pytest
 
-from consentry.engine.workers import Worker
 from consentry.model.errors import UnavailableError
-from tests.integration.engine.harness import run_analysis
+from consentry.workers.handle import Worker
+from tests.support.engine import run_analysis
 
 
 def test_scan_whose_output_the_node_cannot_receive_is_retryable(run_scenario, monkeypatch):
     receive_message, call_worker, scanner_sockets = socket.socket.recvmsg, Worker.call, set()
 
     def record_scanner(worker, function, *arguments):
-        if function == "scanner:start_scan":
+        if function == "owner.scan.scanner:start_scan":
             scanner_sockets.add(worker._channel._socket)
         return call_worker(worker, function, *arguments)
 

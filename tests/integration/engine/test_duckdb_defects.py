@@ -6,12 +6,12 @@ import duckdb
 import pyarrow.parquet
 import pytest
 
-from consentry.engine.worker.session import open_session
-from consentry.model.plan import PlanRequest, TableSchema
+from consentry.escrow.compute.session import open_session
+from consentry.ir.plan import PlanRequest, TableSchema
 from consentry.planner.api import create_plan
+from consentry.tables.mutation_tasks import count_matches, remove_range
 from consentry.tables.parquet_tasks import merge_parts
-from consentry.tables.upkeep_tasks import count_matches, remove_range
-from tests.integration.engine.harness import create_part_scan, read_scan
+from tests.support.engine import create_part_scan, read_scan
 
 ROWS_SQL = """FROM (VALUES
     (1, 'ISMAIL A', TIMESTAMP '2026-01-30 09:00', NULL),

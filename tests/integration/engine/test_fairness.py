@@ -6,19 +6,19 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from consentry.engine.jobs import JobRunner
-from consentry.engine.messages import MemoryLimitError
+from consentry.escrow.compute.runner import JobRunner
+from consentry.ir.plan import PlanRequest
 from consentry.model.encoding import encode
-from consentry.model.plan import PlanRequest
 from consentry.runtime.priority import attribute_work
-from tests.integration.engine.harness import (
+from consentry.workers.messages import MemoryLimitError
+from tests.integration.engine.test_limits import ENDLESS_SQL, MIB, write_numbers
+from tests.support.engine import (
     create_scan,
     open_workspace,
     run_analysis,
     stage_job,
     wait_until,
 )
-from tests.integration.engine.test_limits import ENDLESS_SQL, MIB, write_numbers
 
 TIMEOUT_SECONDS = 40
 REQUESTERS = [f"bank_01/{name}" for name in "abc"]
@@ -27,7 +27,7 @@ REQUESTERS = [f"bank_01/{name}" for name in "abc"]
 @pytest.fixture(autouse=True)
 def shorten_waits(monkeypatch):
     monkeypatch.setattr("consentry.runtime.preemption._LONG_CALL_SECONDS", 1.0)
-    monkeypatch.setattr("consentry.engine.memory_retries._LOCK_TIMEOUT_SECONDS", 0.1)
+    monkeypatch.setattr("consentry.escrow.compute.memory_retries._LOCK_TIMEOUT_SECONDS", 0.1)
 
 
 def test_endless_jobs_of_three_analysts_yield_to_a_fourth(run_scenario):

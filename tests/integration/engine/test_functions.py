@@ -4,9 +4,9 @@ import textwrap
 
 import pytest
 
-from consentry.model.contract import Conditions, Function
 from consentry.model.errors import RefusalReason, RefusedError
-from tests.integration.engine.harness import run_analysis
+from consentry.wire.contract import Conditions, Function
+from tests.support.engine import run_analysis
 
 ROWS_SQL = "SELECT range AS id, range % 2 AS key, 'secret' AS text FROM range(10)"
 QUERIES = {"sql": "FROM alliance.t", "totals": "SELECT count(*) AS n FROM alliance.t"}

@@ -11,8 +11,8 @@ from consentry.model.encoding import encode
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeAddress
 from consentry.transport.addresses import split_address
-from tests.integration.engine.harness import create_scan, open_workspace, wait_until
-from tests.unit.transport.network_harness import Echo, Network, run_async
+from tests.support.engine import create_scan, open_workspace, wait_until
+from tests.support.transport import Echo, Network, run_async
 
 SCAN = encode(create_scan("SELECT 1 AS n"))
 

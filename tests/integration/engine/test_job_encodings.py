@@ -2,8 +2,8 @@
 
 import pytest
 
-from consentry.model.contract import Function
-from tests.integration.engine.harness import (
+from consentry.wire.contract import Function
+from tests.support.engine import (
     open_workspace,
     read_result,
     run_analysis,

@@ -6,9 +6,8 @@ import pytest
 from blake3 import blake3
 from msgspec.structs import replace
 
-from consentry.engine.encryption import HEADER, RESULT_CHUNK_BYTES, TAG_BYTES
-from consentry.engine.interface import Scan, StagedInput, StepInput
-from consentry.model.contract import Conditions
+from consentry.contracts.parameters import create_parameters
+from consentry.ir.plan import STAGED_ROW_ID, Column, Plan, PlanRequest, Query, ReusedStep, Step
 from consentry.model.encoding import encode
 from consentry.model.errors import (
     InvalidContractError,
@@ -16,10 +15,11 @@ from consentry.model.errors import (
     RefusedError,
     UnavailableError,
 )
-from consentry.model.parameters import create_parameters
-from consentry.model.plan import STAGED_ROW_ID, Column, Plan, PlanRequest, Query, ReusedStep, Step
-from consentry.model.saved_steps import DamagedStepError
-from tests.integration.engine.harness import (
+from consentry.wire.contract import Conditions
+from consentry.wire.saved_steps import DamagedStepError
+from consentry.workers.encryption import HEADER, RESULT_CHUNK_BYTES, TAG_BYTES
+from consentry.workers.interface import Scan, StagedInput, StepInput
+from tests.support.engine import (
     create_part_files,
     create_scan,
     describe_part,

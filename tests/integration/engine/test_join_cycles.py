@@ -3,7 +3,7 @@
 import duckdb
 import pytest
 
-from consentry.engine.worker import compute
+from consentry.escrow.compute import worker as compute
 from tests.differential import in_process
 from tests.differential.datasets import OWNERS
 from tests.differential.queries import Statement

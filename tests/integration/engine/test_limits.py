@@ -7,11 +7,11 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from consentry.engine.config import get_small_input_bytes
+from consentry.ir.plan import PlanRequest
 from consentry.model.encoding import encode
 from consentry.model.errors import DiskWriteError, RefusalReason, RefusedError
-from consentry.model.plan import PlanRequest
-from tests.integration.engine.harness import (
+from consentry.workers.config import get_small_input_bytes
+from tests.support.engine import (
     create_scan,
     is_in_background,
     open_workspace,

@@ -4,12 +4,12 @@ import duckdb
 import pytest
 from msgspec.structs import replace
 
-from consentry.engine import database, part_file_system
-from consentry.engine.scan_tasks import list_scan_tasks
-from consentry.engine.worker.estimates import estimate_scan
+from consentry.contracts.table_rules import PART_FORMAT_SQL, ROW_GROUP_SIZE
 from consentry.model.part_files import CorruptPartError
-from consentry.model.tables import PART_FORMAT_SQL, ROW_GROUP_SIZE
-from tests.integration.engine.harness import create_part_scan, read_scan
+from consentry.owner.scan.estimates import estimate_scan
+from consentry.owner.scan.tasks import list_scan_tasks
+from consentry.workers import database, part_file_system
+from tests.support.engine import create_part_scan, read_scan
 
 LOOKUP = "payer = 5 OR payee IN (7, 900001, 600000)"
 

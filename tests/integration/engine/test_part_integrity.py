@@ -9,12 +9,12 @@ import pyarrow.parquet
 import pytest
 from msgspec.structs import replace
 
-from consentry.engine import database
-from consentry.engine.worker.scans import count_rows
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import RefusedError, UnavailableError
 from consentry.model.part_files import BLOCK_BYTES, CorruptPartError
-from tests.integration.engine.harness import (
+from consentry.owner.scan.evaluation import count_rows
+from consentry.workers import database
+from tests.support.engine import (
     create_part_scan,
     open_workspace,
     read_scan,

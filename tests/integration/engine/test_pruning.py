@@ -9,15 +9,15 @@ import pyarrow.parquet
 import pytest
 from msgspec.structs import replace
 
-from consentry.engine import database
-from consentry.engine.interface import BucketHash, ScanEstimate
-from consentry.engine.scan_tasks import list_scan_tasks
-from consentry.engine.worker.estimates import estimate_scan
-from consentry.engine.worker.proofs import prove_filter
-from consentry.model.parameters import create_parameters
+from consentry.contracts.parameters import create_parameters
 from consentry.model.part_files import CorruptPartError
-from tests.integration.engine.extreme_values import COLUMN_VALUES, OPERATORS, PARAMETERS
-from tests.integration.engine.harness import create_part_scan, read_scan
+from consentry.owner.scan.estimates import estimate_scan
+from consentry.owner.scan.proofs import prove_filter
+from consentry.owner.scan.tasks import list_scan_tasks
+from consentry.workers import database
+from consentry.workers.interface import BucketHash, ScanEstimate
+from tests.support.engine import create_part_scan, read_scan
+from tests.support.extreme_values import COLUMN_VALUES, OPERATORS, PARAMETERS
 
 # Longer than the bounds that writers and the sender keep. One has a character across byte 64.
 LONG_STRINGS = [f"'{'z' * length}{end}'" for length in (63, 300, 5000) for end in ("a", "é")]

@@ -6,12 +6,12 @@ import os
 import pytest
 from msgspec.structs import replace
 
-from consentry.engine import scan_cache
-from consentry.engine.workers import Worker
+from consentry.contracts.parameters import create_parameters
 from consentry.model.encoding import encode
-from consentry.model.parameters import create_parameters
-from tests.integration.engine.harness import create_part_scan, open_workspace, wait_until
+from consentry.owner.scan import cache as scan_cache
+from consentry.workers.handle import Worker
 from tests.integration.engine.test_transfers import read_values
+from tests.support.engine import create_part_scan, open_workspace, wait_until
 
 PART_ROW_COUNT = 200_000
 SQL = "SELECT n FROM source WHERE n >= $low"
@@ -23,7 +23,7 @@ def scanned_paths(monkeypatch):
     paths, call = [], Worker.call
 
     def record_call(worker, function, arguments, result_type):
-        if function == "scanner:start_scan":
+        if function == "owner.scan.scanner:start_scan":
             paths.extend(part.path for part in arguments[0].parts)
         return call(worker, function, arguments, result_type)
 

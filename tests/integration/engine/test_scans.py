@@ -4,12 +4,12 @@ import duckdb
 import pytest
 from msgspec.structs import replace
 
-from consentry.engine.interface import JoinKeys, KeyFilter
-from consentry.engine.worker.scans import iter_segments
-from consentry.engine.worker.sources import open_source
+from consentry.ir.plan import JOIN_KEY_COUNT_MAX
 from consentry.model.errors import InvalidRequestError
-from consentry.model.plan import JOIN_KEY_COUNT_MAX
-from tests.integration.engine.harness import (
+from consentry.owner.scan.evaluation import iter_segments
+from consentry.owner.scan.sources import open_source
+from consentry.workers.interface import JoinKeys, KeyFilter
+from tests.support.engine import (
     create_part_files,
     create_part_scan,
     create_scan,

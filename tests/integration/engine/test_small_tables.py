@@ -3,10 +3,10 @@
 import duckdb
 import pytest
 
-from consentry.engine import database
-from consentry.engine.worker import sources
 from consentry.model.part_files import CorruptPartError
-from tests.integration.engine.harness import create_part_scan, read_scan
+from consentry.owner.scan import sources
+from consentry.workers import database
+from tests.support.engine import create_part_scan, read_scan
 
 
 def write_part(path, sql):

@@ -8,7 +8,7 @@ import uvloop
 
 from consentry.model.encoding import encode
 from consentry.model.errors import UnavailableError
-from tests.integration.engine.harness import (
+from tests.support.engine import (
     create_scan,
     open_workspace,
     run_analysis,

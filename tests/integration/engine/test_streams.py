@@ -8,9 +8,6 @@ import msgspec
 import pytest
 from blake3 import blake3
 
-from consentry.engine.interface import InputEstimate
-from consentry.engine.messages import Segment
-from consentry.engine.worker import wire
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import (
     DiskWriteError,
@@ -20,9 +17,12 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import NodeAddress, NodeId
+from consentry.streams import protocol as wire
 from consentry.transport.addresses import split_address
 from consentry.transport.tls import TlsIdentity
-from tests.integration.engine.harness import (
+from consentry.workers.interface import InputEstimate
+from consentry.workers.messages import Segment
+from tests.support.engine import (
     create_part_files,
     create_scan,
     open_workspace,

@@ -4,11 +4,11 @@ import os
 
 import pytest
 
-from consentry.engine.jobs import JobRunner
-from consentry.engine.scanners import Scanners
-from consentry.model.contract import Function
+from consentry.escrow.compute.runner import JobRunner
 from consentry.model.errors import UnavailableError
-from tests.integration.engine.harness import open_workspace, run_analysis, run_pooled, stage_job
+from consentry.owner.scan.scanners import Scanners
+from consentry.wire.contract import Function
+from tests.support.engine import open_workspace, run_analysis, run_pooled, stage_job
 
 ROWS_SQL = "SELECT (hash(range) >> 1)::BIGINT AS id FROM range(100000)"
 SQL = "SELECT list_sum(list(id))::VARCHAR AS total FROM alliance.t"

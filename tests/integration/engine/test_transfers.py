@@ -5,12 +5,12 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from consentry.engine.interface import InputEstimate, Job, ScanEstimate, StagedInput
-from consentry.model.contract import Conditions
+from consentry.ir.plan import Plan, Query
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
-from consentry.model.plan import Plan, Query
-from tests.integration.engine.harness import (
+from consentry.wire.contract import Conditions
+from consentry.workers.interface import InputEstimate, Job, ScanEstimate, StagedInput
+from tests.support.engine import (
     create_part_scan,
     create_scan,
     is_in_background,

@@ -9,14 +9,14 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
-from consentry.engine.interface import Job
 from consentry.engine.service import WorkerEngine
-from consentry.engine.template import start_template
-from consentry.model.contract import Conditions
+from consentry.ir.plan import PlanRequest
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import Roster
-from consentry.model.plan import PlanRequest
-from tests.integration.engine.harness import (
+from consentry.wire.contract import Conditions
+from consentry.workers.fork_server import start_template
+from consentry.workers.interface import Job
+from tests.support.engine import (
     create_member,
     open_workspace,
     run_analysis,
@@ -26,9 +26,9 @@ from tests.integration.engine.harness import (
 
 NODE_SCRIPT = """
 import asyncio, pathlib, sys, time
-from consentry.engine.config import EngineConfig
+from consentry.workers.config import EngineConfig
 from consentry.engine.service import WorkerEngine
-from consentry.model.environment import Environment
+from consentry.runtime.environment import Environment
 from consentry.model.identity import NodeId, Roster
 
 async def main(path):

@@ -6,11 +6,11 @@ import duckdb
 import polars
 import pytest
 
-from consentry.engine.database import open_cursor
-from consentry.engine.part_file_system import format_relation, mount_parts
-from consentry.engine.worker.pruning import get_bounds
-from consentry.tables.upkeep_tasks import count_matches
-from tests.integration.engine.harness import create_part_scan, read_scan
+from consentry.owner.scan.pruning import get_bounds
+from consentry.tables.mutation_tasks import count_matches
+from consentry.workers.database import open_cursor
+from consentry.workers.part_file_system import format_relation, mount_parts
+from tests.support.engine import create_part_scan, read_scan
 
 
 @pytest.fixture

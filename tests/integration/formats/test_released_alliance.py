@@ -5,7 +5,6 @@ from pathlib import Path
 import pytest
 
 import consentry
-from tests.integration.consent.helpers import wait_until
 from tests.integration.formats.stored_alliance import (
     FAKETIME_LIBRARY,
     HELD_BANK,
@@ -14,6 +13,7 @@ from tests.integration.formats.stored_alliance import (
     start_packed_alliance,
 )
 from tests.integration.formats.stored_member import BANK, PAYMENTS
+from tests.support.alliances import wait_until
 
 pytestmark = pytest.mark.skipif(not FAKETIME_LIBRARY, reason="faketime is not installed")
 

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 
 from consentry import ConflictError, InvalidRequestError, PermissionDeniedError, connect
-from consentry.model.tables import PART_ROWS_TARGET
+from consentry.contracts.table_rules import PART_ROWS_TARGET
 
 
 @pytest.fixture(scope="module")

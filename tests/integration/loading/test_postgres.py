@@ -14,7 +14,7 @@ import pytest
 
 from consentry import InvalidRequestError, PostgresSource
 from consentry.client.profile import write_profile
-from tests.unit.api.stubs import StubMember, wait_until
+from tests.support.api.stubs import StubMember, wait_until
 from tests.unit.loading.conversion import convert
 
 SETUP_STATEMENTS = [

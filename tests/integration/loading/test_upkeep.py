@@ -11,9 +11,9 @@ import pytest
 from consentry import InvalidRequestError, PermissionDeniedError, RefusedError
 from consentry.client.loading import methods
 from consentry.client.session import Endpoint
-from tests.integration.consent.helpers import wait_until
 from tests.integration.loading.test_cluster_loading import query, run_command
-from tests.unit.api.http_client import get_headers, send_request
+from tests.support.alliances import wait_until
+from tests.support.api.http_client import get_headers, send_request
 
 
 @pytest.fixture(scope="module")

@@ -16,8 +16,8 @@ from consentry.devtools.alliance import LocalAlliance
 from consentry.devtools.processes import wait_until
 from consentry.ledger.archive.files import DIRECTORY_NAME
 from consentry.ledger.archive.format import compute_file_digest
-from consentry.ledger.checksums import compute_checksum
 from consentry.ledger.interface import Record
+from consentry.ledger.storage.checksums import compute_checksum
 from consentry.model.errors import ConflictError
 from consentry.node.backup import copy_node_directory
 from consentry.node.config import LEDGER_FILE_NAME

@@ -5,7 +5,7 @@ import shutil
 import pyarrow
 import pyarrow.parquet
 
-from tests.integration.operations.production_harness import (
+from tests.support.production import (
     Bank,
     create_contract,
     fetch_total,

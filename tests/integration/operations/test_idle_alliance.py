@@ -7,7 +7,7 @@ import psutil
 import pytest
 
 from consentry.model.errors import InvalidContractError
-from tests.integration.operations.production_harness import (
+from tests.support.production import (
     Bank,
     create_contract,
     fetch_total,

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from consentry.model.errors import ConsentryError
-from tests.integration.operations.production_harness import (
+from tests.support.production import (
     Bank,
     allocate_host,
     create_contract,

@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from consentry import RefusedError
-from tests.integration.operations.production_harness import (
+from tests.support.production import (
     Bank,
     allocate_host,
     create_contract,

@@ -3,7 +3,7 @@
 import shutil
 import signal
 
-from tests.integration.operations.production_harness import (
+from tests.support.production import (
     Bank,
     allocate_host,
     run_command,

@@ -4,15 +4,15 @@ import asyncio
 
 import pytest
 
-from tests.simulation.alliance.clients import call_any_node
-from tests.simulation.alliance.restores import end_hold, roll_back, take_snapshot
-from tests.simulation.alliance.scenarios import start_workload
 from tests.simulation.alliance.test_escrow_work import slow_computations
 from tests.simulation.alliance.test_late_requests import STRICT_POLICY
-from tests.simulation.alliance.users import ANALYST, OFFICER, Analyst
-from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
-from tests.simulation.mutation import Edit, apply_mutation
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.clients import call_any_node
+from tests.support.simulator.alliance.restores import end_hold, roll_back, take_snapshot
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.users import ANALYST, OFFICER, Analyst
+from tests.support.simulator.alliance.workload import ESCROW, OWNERS, REQUESTER
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
 
 
 async def take_settled_snapshot(world, member):

@@ -6,12 +6,12 @@ import pytest
 
 from consentry.escrow import admission
 from consentry.escrow.attempts import AttemptRunner
-from consentry.model.contract import Conditions
-from tests.simulation.alliance.scenarios import SCOPE, start_workload
+from consentry.wire.contract import Conditions
 from tests.simulation.alliance.test_escrow_work import slow_computations
-from tests.simulation.alliance.users import Analyst
-from tests.simulation.alliance.workload import OWNERS, REQUESTER
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
+from tests.support.simulator.alliance.users import Analyst
+from tests.support.simulator.alliance.workload import OWNERS, REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 
 @pytest.mark.parametrize("has_stages", [False, True], ids=["whole", "stages"])

@@ -6,23 +6,23 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from consentry.consent import decisions
-from consentry.model.contract import Conditions
+from consentry.consent.approval import decisions
 from consentry.model.errors import ConflictError, InvalidContractError, RefusalReason
 from consentry.policy import evaluation
 from consentry.policy.document import parse_policy
-from tests.simulation.alliance import planner
-from tests.simulation.alliance.scenarios import start_workload
+from consentry.wire.contract import Conditions
 from tests.simulation.alliance.test_planner_upgrade import (
     create_plan,
     finish_run,
     understate_uses,
     upgrade_members,
 )
-from tests.simulation.alliance.users import ANALYST, OFFICER, Analyst
-from tests.simulation.alliance.workload import ESCROW, MEMBERS, OWNERS, REQUESTER
-from tests.simulation.mutation import Edit, apply_mutation
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance import planner
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.users import ANALYST, OFFICER, Analyst
+from tests.support.simulator.alliance.workload import ESCROW, MEMBERS, OWNERS, REQUESTER
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
 
 RULE = {"name": "all", "when": "true", "action": "approve"}
 LIMIT = Conditions(max_result_rows=1000)
@@ -70,7 +70,7 @@ async def approve_before_a_rule(is_concurrent):
         ledger.decide = delay_first_decision
         if not is_concurrent:
             await approve_contract(world, owner, contract_id, LIMIT)
-        with mock.patch("consentry.consent.policies.list_loosenings", return_value=[]):
+        with mock.patch("consentry.consent.approval.policies.list_loosenings", return_value=[]):
             await apply_policy(world, owner, 2, required_officers=2, rules=[RULE])
         await is_deciding.wait()
         if is_concurrent:

@@ -5,18 +5,18 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from consentry.model.contract import ReuseDraft
 from consentry.model.errors import OverloadedError
 from consentry.runs import coordination
+from consentry.wire.contract import ReuseDraft
 from tests.simulation.alliance import test_witnesses
-from tests.simulation.alliance.engine import FakeWorkspace
-from tests.simulation.alliance.scenarios import start_workload
 from tests.simulation.alliance.test_escrow_limits import list_step_ids
 from tests.simulation.alliance.test_late_requests import get_error
 from tests.simulation.alliance.test_limits import submit_burst
-from tests.simulation.alliance.users import ANALYST
-from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.engine import FakeWorkspace
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.users import ANALYST
+from tests.support.simulator.alliance.workload import ESCROW, OWNERS, REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rollback could go unnoticed")

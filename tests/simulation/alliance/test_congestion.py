@@ -5,10 +5,10 @@ import itertools
 
 from consentry.model.errors import OverloadedError
 from consentry.runs.window import ReportCongestion
-from tests.simulation.alliance.scenarios import start_workload
-from tests.simulation.alliance.users import ANALYST
-from tests.simulation.alliance.workload import REQUESTER
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.users import ANALYST
+from tests.support.simulator.alliance.workload import REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 
 async def is_admitted(workload, machine, idempotency_key):

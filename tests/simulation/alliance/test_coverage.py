@@ -7,24 +7,24 @@ from unittest import mock
 import pytest
 
 from consentry.consent.messages import DeleteDerivedData
-from consentry.consent.open_permits import PERMIT_GROUP
+from consentry.consent.permits.open_permits import PERMIT_GROUP
 from consentry.ledger.interface import Record
-from consentry.model.consent import Scope
 from consentry.model.encoding import encode
 from consentry.model.errors import NotFoundError, RefusalReason, RefusedError, UnavailableError
 from consentry.model.identity import User
 from consentry.model.membership import RosterChange
-from consentry.model.records import ROSTER_PREFIX, RosterVersion, get_sequence_key
 from consentry.policy.document import parse_policy
-from tests.simulation.alliance.data import TABLES
-from tests.simulation.alliance.scenarios import SCOPE, delay_requests, start_workload
-from tests.simulation.alliance.storage import FakeStorage
+from consentry.wire.consent import Scope
+from consentry.wire.records import ROSTER_PREFIX, RosterVersion, get_sequence_key
 from tests.simulation.alliance.test_delegation import submit_draft
 from tests.simulation.alliance.test_escrow_work import slow_computations
-from tests.simulation.alliance.users import ANALYST, OFFICER, Analyst
-from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
-from tests.simulation.mutation import Edit, apply_mutation
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.data import TABLES
+from tests.support.simulator.alliance.scenarios import SCOPE, delay_requests, start_workload
+from tests.support.simulator.alliance.storage import FakeStorage
+from tests.support.simulator.alliance.users import ANALYST, OFFICER, Analyst
+from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
 
 ADMIN = User("admin", frozenset({"admin"}))
 ADDED_ESCROW = OWNERS[1]

@@ -7,15 +7,15 @@ from dataclasses import replace
 import pytest
 
 from consentry.consent.messages import ReportApprovals
-from consentry.consent.open_permits import PERMIT_GROUP
+from consentry.consent.permits.open_permits import PERMIT_GROUP
 from consentry.model.encoding import decode
-from consentry.model.runs import Outcome, get_outcome_key
-from tests.simulation.alliance.clients import ClientConnection
-from tests.simulation.alliance.delegation import SCENARIOS
-from tests.simulation.alliance.scenarios import start_workload
-from tests.simulation.alliance.users import ANALYST, Analyst
-from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
-from tests.simulation.runner import run_simulation
+from consentry.wire.runs import Outcome, get_outcome_key
+from tests.support.simulator.alliance.clients import ClientConnection
+from tests.support.simulator.alliance.delegation import SCENARIOS
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.users import ANALYST, Analyst
+from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 
 def count_requests(world, member, caller_member=None):

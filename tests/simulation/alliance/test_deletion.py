@@ -4,22 +4,22 @@ import asyncio
 
 import pytest
 
-from consentry.consent.closing import PermitCloser
+from consentry.consent.invalidation.revocations import REVOCATION_GROUP
 from consentry.consent.messages import DeleteDerivedData, ReturnPermits
-from consentry.consent.revocations import REVOCATION_GROUP
-from consentry.escrow.objects import SAVED_STEP_GROUP
+from consentry.consent.permits.closing import PermitCloser
+from consentry.escrow.store.objects import SAVED_STEP_GROUP
 from consentry.ledger.interface import Record
-from consentry.model.consent import DeletionReceipt
-from consentry.model.contract import ReuseDraft
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import UnavailableError
-from consentry.model.records import ScopeGeneration, ScopeRecord
-from consentry.model.signing import Signed, decode_document
-from tests.simulation.alliance.scenarios import SCOPE, delay_requests, start_workload
-from tests.simulation.alliance.storage import FakeStorage
-from tests.simulation.alliance.users import OFFICER
-from tests.simulation.alliance.workload import ESCROW, OWNERS
-from tests.simulation.runner import run_simulation
+from consentry.wire.consent import DeletionReceipt
+from consentry.wire.contract import ReuseDraft
+from consentry.wire.records import ScopeGeneration, ScopeRecord
+from consentry.wire.signing import Signed, decode_document
+from tests.support.simulator.alliance.scenarios import SCOPE, delay_requests, start_workload
+from tests.support.simulator.alliance.storage import FakeStorage
+from tests.support.simulator.alliance.users import OFFICER
+from tests.support.simulator.alliance.workload import ESCROW, OWNERS
+from tests.support.simulator.runner import run_simulation
 
 
 def fail_first_calls(monkeypatch, owner, name, count):

@@ -6,14 +6,14 @@ import pytest
 from msgspec.structs import replace
 
 from consentry.escrow.messages import ExecuteRun, PreviewReuse
-from consentry.model.contract import ReuseDraft
 from consentry.model.errors import PermissionDeniedError, RefusedError
 from consentry.model.identity import User
 from consentry.protocol import issuing
-from tests.simulation.alliance.data import FAILING_FUNCTION
-from tests.simulation.alliance.scenarios import start_workload
-from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
-from tests.simulation.runner import run_simulation
+from consentry.wire.contract import ReuseDraft
+from tests.support.simulator.alliance.data import FAILING_FUNCTION
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.workload import ESCROW, OWNERS, REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 
 def record_execution_requests(world):

@@ -9,10 +9,10 @@ import pytest
 
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
-from tests.simulation.alliance.scenarios import start_workload
-from tests.simulation.alliance.users import ANALYST
-from tests.simulation.alliance.workload import ESCROW, REQUESTER
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.users import ANALYST
+from tests.support.simulator.alliance.workload import ESCROW, REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 
 async def read_result(gateway, run_id, on_open=lambda: None):

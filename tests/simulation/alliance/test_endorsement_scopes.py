@@ -6,9 +6,8 @@ from unittest import mock
 import pytest
 
 from consentry.ledger.requests import RecordedOutcome
-from consentry.model.consent import Scope
-from consentry.model.records import EndorsementRecord
-from tests.simulation.alliance.scenarios import start_workload
+from consentry.wire.consent import Scope
+from consentry.wire.records import EndorsementRecord
 from tests.simulation.alliance.test_conditions import (
     LIMIT,
     apply_policy,
@@ -18,10 +17,11 @@ from tests.simulation.alliance.test_conditions import (
 )
 from tests.simulation.alliance.test_late_requests import SECOND_OFFICER, get_error
 from tests.simulation.alliance.test_refused_approvals import list_audited_users
-from tests.simulation.alliance.users import OFFICER
-from tests.simulation.alliance.workload import ESCROW, OWNERS
-from tests.simulation.mutation import Edit, apply_mutation
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.users import OFFICER
+from tests.support.simulator.alliance.workload import ESCROW, OWNERS
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
 
 OWNER, OTHER_ESCROW = OWNERS
 ESCROWS = (ESCROW, OTHER_ESCROW)
@@ -29,7 +29,7 @@ ESCROW_SCOPE = Scope("escrow", OTHER_ESCROW)
 
 
 async def trust_escrows(world, version, escrows):
-    with mock.patch("consentry.consent.policies.list_loosenings", return_value=[]):
+    with mock.patch("consentry.consent.approval.policies.list_loosenings", return_value=[]):
         await apply_policy(
             world, OWNER, version, required_officers=2, trusted_escrows=list(escrows)
         )
@@ -186,7 +186,7 @@ def test_late_copy_of_an_acknowledged_approval_keeps_its_endorsement():
             await start_copy()
             await machine.process.create_task(reviews.reject(OFFICER, contract_id, ""))
             rules = [{"name": "all", "when": "true", "action": "approve"}]
-            with mock.patch("consentry.consent.policies.list_loosenings", return_value=[]):
+            with mock.patch("consentry.consent.approval.policies.list_loosenings", return_value=[]):
                 await apply_policy(world, OWNER, 2, required_officers=2, rules=rules)
             await get_error(start_copy())
             assert await list_audited_users(machine, "endorsement") == [SECOND_OFFICER.name]

@@ -6,14 +6,14 @@ from unittest import mock
 
 import pytest
 
-from consentry.model.contract import ReuseDraft
-from tests.simulation.alliance.data import TABLES
-from tests.simulation.alliance.scenarios import SCOPE, start_workload
+from consentry.wire.contract import ReuseDraft
 from tests.simulation.alliance.test_escrow_limits import list_step_ids
 from tests.simulation.alliance.test_refused_approvals import list_audited_users
-from tests.simulation.alliance.users import OFFICER
-from tests.simulation.alliance.workload import ESCROW, OWNERS, RETAINING_POLICY
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.data import TABLES
+from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
+from tests.support.simulator.alliance.users import OFFICER
+from tests.support.simulator.alliance.workload import ESCROW, OWNERS, RETAINING_POLICY
+from tests.support.simulator.runner import run_simulation
 
 OWNER = OWNERS[0]
 

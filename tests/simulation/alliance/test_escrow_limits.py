@@ -5,16 +5,21 @@ import asyncio
 import pytest
 
 from consentry.consent.messages import StopAttempts
-from consentry.model.contract import ReuseDraft
-from tests.simulation.alliance.clients import ClientConnection
-from tests.simulation.alliance.data import RESULT_CHUNK_COUNT
-from tests.simulation.alliance.scenarios import SCOPE, delay_requests, pause_machine, start_workload
-from tests.simulation.alliance.step_checker import check_recorded_pieces
+from consentry.wire.contract import ReuseDraft
 from tests.simulation.alliance.test_deletion import list_step_ids
-from tests.simulation.alliance.users import ANALYST
-from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
-from tests.simulation.mutation import Edit, apply_mutation
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.clients import ClientConnection
+from tests.support.simulator.alliance.data import RESULT_CHUNK_COUNT
+from tests.support.simulator.alliance.scenarios import (
+    SCOPE,
+    delay_requests,
+    pause_machine,
+    start_workload,
+)
+from tests.support.simulator.alliance.step_checker import check_recorded_pieces
+from tests.support.simulator.alliance.users import ANALYST
+from tests.support.simulator.alliance.workload import ESCROW, OWNERS, REQUESTER
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
 
 
 async def save_step_at_paused_node(workload):

@@ -6,16 +6,16 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from consentry.model.contract import Conditions, ReuseDraft
 from consentry.model.errors import DiskWriteError, RefusalReason
 from consentry.protocol import issuing
-from tests.simulation.alliance import planner
-from tests.simulation.alliance.engine import FakeWorkspace
-from tests.simulation.alliance.scenarios import pause_machine, start_workload
+from consentry.wire.contract import Conditions, ReuseDraft
 from tests.simulation.alliance.test_disclosure import call_escrow, record_execution_requests
 from tests.simulation.alliance.test_liveness import submit_at_node, wait_until_finished
-from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance import planner
+from tests.support.simulator.alliance.engine import FakeWorkspace
+from tests.support.simulator.alliance.scenarios import pause_machine, start_workload
+from tests.support.simulator.alliance.workload import ESCROW, OWNERS, REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 TIMEOUT_SECONDS = 120
 SEEDS = range(6)

@@ -6,20 +6,21 @@ import contextlib
 import pytest
 from msgspec.structs import replace
 
-from consentry.consent import releases, resources
+from consentry.consent import resources
+from consentry.consent.permits import releases
 from consentry.escrow.results import ResultSender
-from consentry.model.contract import ReuseDraft
 from consentry.model.errors import OverloadedError
 from consentry.runs import coordination
 from consentry.runtime.priority import get_current_requester
-from tests.simulation.alliance.engine import FakeWorkspace
-from tests.simulation.alliance.scenarios import start_workload
+from consentry.wire.contract import ReuseDraft
 from tests.simulation.alliance.test_download_resets import read_result
 from tests.simulation.alliance.test_limits import submit_burst
 from tests.simulation.alliance.test_retries import list_wait_reasons, poll_statuses
-from tests.simulation.alliance.users import ANALYST, Analyst
-from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.engine import FakeWorkspace
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.users import ANALYST, Analyst
+from tests.support.simulator.alliance.workload import ESCROW, OWNERS, REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 
 async def submit_draft(workload, member=REQUESTER, **fields):

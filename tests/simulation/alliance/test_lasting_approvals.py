@@ -5,14 +5,14 @@ from dataclasses import replace
 
 import pytest
 
-from consentry.model.consent import Scope
-from consentry.model.contract import ReuseDraft
 from consentry.policy.document import parse_policy
-from tests.simulation.alliance.scenarios import SCOPE, start_workload
+from consentry.wire.consent import Scope
+from consentry.wire.contract import ReuseDraft
 from tests.simulation.alliance.test_coverage import get_machine, open_fetch, revoke_scope
-from tests.simulation.alliance.users import OFFICER, Analyst
-from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
+from tests.support.simulator.alliance.users import OFFICER, Analyst
+from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 
 def test_trusting_a_revoked_escrow_ends_no_approval():

@@ -6,23 +6,23 @@ from unittest import mock
 
 import pytest
 
-from consentry.consent.audit_records import create_audit_record
+from consentry.consent.audit.records import create_audit_record
 from consentry.consent.contracts import Contracts
-from consentry.consent.older_attempts import StopOlderAttempts
+from consentry.consent.rollback.older_attempts import StopOlderAttempts
 from consentry.ledger.requests import RecordedOutcome
 from consentry.model.errors import ConflictError, NotFoundError, UnavailableError
-from consentry.model.holds import EndHoldRequest
 from consentry.model.identity import User
-from consentry.model.records import AUDIT_TOPIC
-from consentry.model.runs import RefusedSubmission
-from tests.simulation.alliance.clients import create_outcome
-from tests.simulation.alliance.consents import create_policy
-from tests.simulation.alliance.restores import end_hold, get_hold, roll_back, take_snapshot
-from tests.simulation.alliance.scenarios import SCOPE, delay_requests, start_workload
-from tests.simulation.alliance.users import ANALYST, OFFICER
-from tests.simulation.alliance.workload import INITIAL_POLICY, OWNERS, REQUESTER
-from tests.simulation.mutation import Edit, apply_mutation
-from tests.simulation.runner import run_simulation
+from consentry.wire.holds import EndHoldRequest
+from consentry.wire.records import AUDIT_TOPIC
+from consentry.wire.runs import RefusedSubmission
+from tests.support.simulator.alliance.clients import create_outcome
+from tests.support.simulator.alliance.consents import create_policy
+from tests.support.simulator.alliance.restores import end_hold, get_hold, roll_back, take_snapshot
+from tests.support.simulator.alliance.scenarios import SCOPE, delay_requests, start_workload
+from tests.support.simulator.alliance.users import ANALYST, OFFICER
+from tests.support.simulator.alliance.workload import INITIAL_POLICY, OWNERS, REQUESTER
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
 
 OWNER = OWNERS[0]
 SECOND_OFFICER = User("officer_2", frozenset({"officer"}))

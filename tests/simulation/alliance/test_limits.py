@@ -12,10 +12,10 @@ from consentry.escrow.messages import ExecuteRun
 from consentry.model.errors import OverloadedError
 from consentry.protocol.releasing import get_fence_key
 from consentry.runs import coordination
-from tests.simulation.alliance.scenarios import SCOPE, start_workload
-from tests.simulation.alliance.users import ANALYST, Analyst
-from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
+from tests.support.simulator.alliance.users import ANALYST, Analyst
+from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 
 async def submit_burst(workload, machine, count, **fields):

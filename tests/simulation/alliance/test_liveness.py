@@ -7,21 +7,21 @@ import itertools
 import pytest
 
 from consentry.escrow.messages import ExecuteRun
-from consentry.escrow.objects import RESULT_GROUP
-from consentry.escrow.saved_steps import SavedSteps
+from consentry.escrow.store.objects import RESULT_GROUP
+from consentry.escrow.store.saved_steps import SavedSteps
 from consentry.ledger.interface import Record
 from consentry.ledger.messages import LedgerBatch
-from consentry.model.consent import Scope
-from consentry.model.contract import ReuseDraft
 from consentry.model.encoding import encode
 from consentry.model.errors import DiskWriteError, RefusalReason, UnavailableError
-from consentry.model.records import ROSTER_PREFIX, RosterVersion, get_sequence_key
-from consentry.model.runs import get_outcome_key
-from tests.simulation.alliance.engine import FakeWorkspace
-from tests.simulation.alliance.scenarios import start_workload
-from tests.simulation.alliance.users import ANALYST, Analyst
-from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
-from tests.simulation.runner import run_simulation
+from consentry.wire.consent import Scope
+from consentry.wire.contract import ReuseDraft
+from consentry.wire.records import ROSTER_PREFIX, RosterVersion, get_sequence_key
+from consentry.wire.runs import get_outcome_key
+from tests.support.simulator.alliance.engine import FakeWorkspace
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.users import ANALYST, Analyst
+from tests.support.simulator.alliance.workload import ESCROW, OWNERS, REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 TIMEOUT_SECONDS = 120
 SEEDS = range(4)

@@ -5,18 +5,18 @@ from unittest.mock import patch
 
 import pytest
 
-from consentry.consent.audit import AuditLog
-from consentry.consent.reviews import REVIEW_GROUP
+from consentry.consent.approval.reviews import REVIEW_GROUP
+from consentry.consent.audit.trail import AuditLog
 from consentry.ledger.archive.reader import ArchiveFileError
-from consentry.model.records import ReviewRecord
-from tests.simulation.alliance.restores import force_recovery, take_snapshot
-from tests.simulation.alliance.scenarios import SCOPE, start_workload
+from consentry.wire.records import ReviewRecord
 from tests.simulation.alliance.test_coverage import get_machine, open_fetch
 from tests.simulation.alliance.test_revocation_statuses import list_revocations
-from tests.simulation.alliance.users import OFFICER
-from tests.simulation.alliance.workload import OWNERS, REQUESTER
-from tests.simulation.mutation import Edit, apply_mutation
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.restores import force_recovery, take_snapshot
+from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
+from tests.support.simulator.alliance.users import OFFICER
+from tests.support.simulator.alliance.workload import OWNERS, REQUESTER
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
 
 OWNER = OWNERS[0]
 

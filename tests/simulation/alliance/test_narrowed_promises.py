@@ -6,10 +6,7 @@ from itertools import product
 import pytest
 
 from consentry.escrow import jobs
-from consentry.model.contract import ReuseDraft
-from tests.simulation.alliance import planner
-from tests.simulation.alliance.restores import end_hold, force_recovery, take_snapshot
-from tests.simulation.alliance.scenarios import SCOPE, start_workload
+from consentry.wire.contract import ReuseDraft
 from tests.simulation.alliance.test_deletion import list_step_ids
 from tests.simulation.alliance.test_planner_upgrade import (
     create_plan,
@@ -20,8 +17,11 @@ from tests.simulation.alliance.test_planner_upgrade import (
 from tests.simulation.alliance.test_retries import poll_statuses, submit_run
 from tests.simulation.alliance.test_revocation_statuses import list_revocations
 from tests.simulation.alliance.test_stages import slow_tasks, wait_until
-from tests.simulation.alliance.workload import ESCROW, MEMBERS, OWNERS
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance import planner
+from tests.support.simulator.alliance.restores import end_hold, force_recovery, take_snapshot
+from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
+from tests.support.simulator.alliance.workload import ESCROW, MEMBERS, OWNERS
+from tests.support.simulator.runner import run_simulation
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the owners' fences close the permit")

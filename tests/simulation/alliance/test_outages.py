@@ -6,24 +6,24 @@ import pytest
 from msgspec.structs import replace
 
 from consentry.consent.messages import RequestPermit
-from consentry.consent.open_permits import PERMIT_GROUP, get_permit_key
+from consentry.consent.permits.open_permits import PERMIT_GROUP, get_permit_key
 from consentry.ledger.interface import Record
 from consentry.model.encoding import encode
 from consentry.model.errors import OverloadedError
 from consentry.model.identity import NodeId
-from consentry.model.records import PermitRecord
 from consentry.protocol.issuing import OPEN_ATTEMPT_COUNT_MAX
-from tests.simulation.alliance.outages import (
+from consentry.wire.records import PermitRecord
+from tests.simulation.alliance.test_delegation import count_requests, submit_draft
+from tests.simulation.alliance.test_escrow_work import slow_computations
+from tests.simulation.alliance.test_liveness import cut_links
+from tests.support.simulator.alliance.outages import (
     list_open_permits,
     run_outage,
     wait_for_closed_permits,
 )
-from tests.simulation.alliance.scenarios import SCOPE, start_workload
-from tests.simulation.alliance.test_delegation import count_requests, submit_draft
-from tests.simulation.alliance.test_escrow_work import slow_computations
-from tests.simulation.alliance.test_liveness import cut_links
-from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
+from tests.support.simulator.alliance.workload import ESCROW, OWNERS, REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 SEEDS = range(4)
 

@@ -2,11 +2,11 @@
 
 import pytest
 
-from tests.simulation.alliance.scenarios import pause_machine, start_workload
-from tests.simulation.alliance.users import Analyst
-from tests.simulation.alliance.workload import OWNERS, REQUESTER
-from tests.simulation.loop import NO_PROCESS
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.scenarios import pause_machine, start_workload
+from tests.support.simulator.alliance.users import Analyst
+from tests.support.simulator.alliance.workload import OWNERS, REQUESTER
+from tests.support.simulator.loop import NO_PROCESS
+from tests.support.simulator.runner import run_simulation
 
 PAUSE_SECONDS = 10
 RUN_SECONDS_MAX = 2.5  # An abandoned decision is completed no earlier than after 3 s.

@@ -11,10 +11,10 @@ from consentry.consent.messages import NotifyChange, RequestApproval
 from consentry.model.errors import OverloadedError
 from consentry.model.identity import User
 from consentry.runs import coordination
-from tests.simulation.alliance.scenarios import SCOPE, delay_requests, start_workload
-from tests.simulation.alliance.users import Analyst
-from tests.simulation.alliance.workload import INITIAL_POLICY, OWNERS, REQUESTER
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.scenarios import SCOPE, delay_requests, start_workload
+from tests.support.simulator.alliance.users import Analyst
+from tests.support.simulator.alliance.workload import INITIAL_POLICY, OWNERS, REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 RUN_COUNT = 300
 

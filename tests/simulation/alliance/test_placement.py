@@ -6,14 +6,14 @@ from collections import Counter
 import pytest
 
 from consentry.escrow.messages import ProbeEscrow
-from consentry.escrow.objects import SAVED_STEP_GROUP
-from consentry.ledger.quorum import COPY_DELAY_SECONDS
-from consentry.model.contract import ReuseDraft
-from tests.simulation.alliance.scenarios import start_workload
+from consentry.escrow.store.objects import SAVED_STEP_GROUP
+from consentry.ledger.replication.quorum import COPY_DELAY_SECONDS
+from consentry.wire.contract import ReuseDraft
 from tests.simulation.alliance.test_escrow_work import slow_computations
 from tests.simulation.alliance.test_liveness import submit_at_node, wait_until_finished
-from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.workload import ESCROW, OWNERS, REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 ESCROWS = (ESCROW, OWNERS[0])
 

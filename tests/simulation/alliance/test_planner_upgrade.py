@@ -5,16 +5,17 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from consentry.consent import decisions, plans
+from consentry.consent import plans
+from consentry.consent.approval import decisions
 from consentry.model.errors import InvalidContractError, RefusalReason
 from consentry.policy import evaluation
 from consentry.policy.document import parse_policy
 from consentry.runs import drafting
-from tests.simulation.alliance import planner
-from tests.simulation.alliance.scenarios import start_workload
-from tests.simulation.alliance.users import OFFICER, Analyst
-from tests.simulation.alliance.workload import MEMBERS, OWNERS, REQUESTER
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance import planner
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.users import OFFICER, Analyst
+from tests.support.simulator.alliance.workload import MEMBERS, OWNERS, REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 create_plan = planner.create_plan
 

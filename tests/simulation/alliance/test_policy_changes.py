@@ -7,17 +7,17 @@ import msgspec
 import pytest
 
 from consentry.consent.messages import AnnounceResult, PermitGrant, RequestPermit
-from consentry.consent.permits import Permits
+from consentry.consent.permits.issuer import Permits
 from consentry.escrow.messages import ExecuteRun
-from consentry.model.contract import ReuseDraft
 from consentry.transport.hedging import call_member
-from tests.simulation.alliance.data import TABLES
-from tests.simulation.alliance.scenarios import start_workload
-from tests.simulation.alliance.users import Analyst
-from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
-from tests.simulation.loop import Violation
-from tests.simulation.mutation import Edit, apply_mutation
-from tests.simulation.runner import run_simulation
+from consentry.wire.contract import ReuseDraft
+from tests.support.simulator.alliance.data import TABLES
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.users import Analyst
+from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
+from tests.support.simulator.loop import Violation
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
 
 _REUSE = ReuseDraft(("joined",), "1h")
 _LIMITED_POLICY = replace(INITIAL_POLICY, max_result_rows=5)

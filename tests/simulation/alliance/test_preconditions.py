@@ -7,17 +7,22 @@ from unittest import mock
 import pytest
 
 from consentry.consent.messages import ReadOutcome, StopAttempts
-from consentry.model.consent import Scope
-from consentry.model.contract import Conditions
 from consentry.model.errors import RefusalReason
 from consentry.policy import preconditions
-from tests.simulation.alliance.data import TABLES
-from tests.simulation.alliance.scenarios import SCOPE, start_workload
-from tests.simulation.alliance.users import Analyst
-from tests.simulation.alliance.workload import INITIAL_POLICY, OWNERS, REQUESTER, RETAINING_POLICY
-from tests.simulation.loop import Violation
-from tests.simulation.mutation import Edit, apply_mutation
-from tests.simulation.runner import run_simulation
+from consentry.wire.consent import Scope
+from consentry.wire.contract import Conditions
+from tests.support.simulator.alliance.data import TABLES
+from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
+from tests.support.simulator.alliance.users import Analyst
+from tests.support.simulator.alliance.workload import (
+    INITIAL_POLICY,
+    OWNERS,
+    REQUESTER,
+    RETAINING_POLICY,
+)
+from tests.support.simulator.loop import Violation
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
 
 CONDITIONS = Conditions(pre=("input.row_count >= 1",))
 

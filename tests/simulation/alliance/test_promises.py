@@ -2,15 +2,15 @@
 
 import pytest
 
-from tests.simulation.alliance.flow_scenarios import FLOW_SCENARIOS
-from tests.simulation.alliance.mutations import MUTATIONS
-from tests.simulation.alliance.purge_scenarios import PURGE_SCENARIOS
-from tests.simulation.alliance.restore_scenarios import RESTORE_SCENARIOS
-from tests.simulation.alliance.retention_scenarios import RETENTION_SCENARIOS
-from tests.simulation.alliance.returns import RETURN_SCENARIOS
-from tests.simulation.alliance.scenarios import ALL_SCENARIOS
-from tests.simulation.alliance.step_scenarios import STEP_SCENARIOS
-from tests.simulation.runner import find_violation, run_seed, run_seeds, run_simulation
+from tests.support.simulator.alliance.flow_scenarios import FLOW_SCENARIOS
+from tests.support.simulator.alliance.mutations import MUTATIONS
+from tests.support.simulator.alliance.purge_scenarios import PURGE_SCENARIOS
+from tests.support.simulator.alliance.restore_scenarios import RESTORE_SCENARIOS
+from tests.support.simulator.alliance.retention_scenarios import RETENTION_SCENARIOS
+from tests.support.simulator.alliance.returns import RETURN_SCENARIOS
+from tests.support.simulator.alliance.scenarios import ALL_SCENARIOS
+from tests.support.simulator.alliance.step_scenarios import STEP_SCENARIOS
+from tests.support.simulator.runner import find_violation, run_seed, run_seeds, run_simulation
 
 
 @pytest.mark.parametrize("first_seed", range(0, 60, 15))

@@ -4,23 +4,23 @@ import asyncio
 from dataclasses import replace
 from unittest import mock
 
-from consentry.escrow.objects import RESULT_GROUP, RETAINED_GROUP, SAVED_STEP_GROUP
-from consentry.model.consent import Scope
-from consentry.model.contract import ReuseDraft
-from consentry.model.tables import TableChange
-from tests.simulation.alliance.data import TABLES
-from tests.simulation.alliance.restores import roll_back, take_snapshot
-from tests.simulation.alliance.scenarios import SCOPE, start_workload
+from consentry.contracts.table_rules import TableChange
+from consentry.escrow.store.objects import RESULT_GROUP, RETAINED_GROUP, SAVED_STEP_GROUP
+from consentry.wire.consent import Scope
+from consentry.wire.contract import ReuseDraft
 from tests.simulation.alliance.test_coverage import get_machine, revoke_scope
-from tests.simulation.alliance.users import OFFICER, Analyst
-from tests.simulation.alliance.workload import (
+from tests.support.simulator.alliance.data import TABLES
+from tests.support.simulator.alliance.restores import roll_back, take_snapshot
+from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
+from tests.support.simulator.alliance.users import OFFICER, Analyst
+from tests.support.simulator.alliance.workload import (
     ESCROW,
     INITIAL_POLICY,
     OWNERS,
     REQUESTER,
     RETAINING_POLICY,
 )
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.runner import run_simulation
 
 OWNER = OWNERS[0]
 REUSE = ReuseDraft(("joined",), "1h")

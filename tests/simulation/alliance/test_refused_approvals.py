@@ -4,19 +4,19 @@ import asyncio
 
 import pytest
 
-from consentry.consent.audit import AuditLog
+from consentry.consent.audit.trail import AuditLog
 from consentry.ledger.requests import RecordedOutcome
-from consentry.model.consent import Scope
-from consentry.model.contract import Conditions
 from consentry.model.errors import ConflictError, RefusedError
-from tests.simulation.alliance.scenarios import start_workload
+from consentry.wire.consent import Scope
+from consentry.wire.contract import Conditions
 from tests.simulation.alliance.test_conditions import LIMIT, call_service
 from tests.simulation.alliance.test_delegation import submit_draft
 from tests.simulation.alliance.test_late_requests import SECOND_OFFICER, STRICT_POLICY, get_error
-from tests.simulation.alliance.users import OFFICER
-from tests.simulation.alliance.workload import INITIAL_POLICY, OWNERS, REQUESTER
-from tests.simulation.mutation import Edit, apply_mutation
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.users import OFFICER
+from tests.support.simulator.alliance.workload import INITIAL_POLICY, OWNERS, REQUESTER
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
 
 OWNER = OWNERS[0]
 

@@ -6,8 +6,6 @@ from unittest import mock
 
 import pytest
 
-from consentry.model.consent import Scope
-from consentry.model.contract import ReuseDraft
 from consentry.model.errors import (
     DiskWriteError,
     InvalidContractError,
@@ -15,14 +13,16 @@ from consentry.model.errors import (
     SpoolWriteError,
     UnavailableError,
 )
-from tests.simulation.alliance.engine import FakeWorkspace
-from tests.simulation.alliance.scenarios import start_workload
-from tests.simulation.alliance.storage import FakeStorage
-from tests.simulation.alliance.streams import Stream
+from consentry.wire.consent import Scope
+from consentry.wire.contract import ReuseDraft
 from tests.simulation.alliance.test_liveness import submit_at_node
-from tests.simulation.alliance.users import ANALYST, Analyst
-from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.engine import FakeWorkspace
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.storage import FakeStorage
+from tests.support.simulator.alliance.streams import Stream
+from tests.support.simulator.alliance.users import ANALYST, Analyst
+from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 SEEDS = range(3)
 

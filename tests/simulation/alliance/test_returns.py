@@ -2,11 +2,11 @@
 
 import pytest
 
-from consentry.consent.attempts import Attempts
+from consentry.consent.permits.attempts import Attempts
 from consentry.model.errors import PermissionDeniedError
-from tests.simulation.alliance.scenarios import start_workload
-from tests.simulation.alliance.workload import REQUESTER
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.workload import REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 
 def test_node_refuses_to_return_the_permits_of_an_attempt_that_it_holds():

@@ -7,20 +7,20 @@ from unittest import mock
 
 import pytest
 
-from consentry.consent.attempts import Attempts
-from consentry.consent.closing import PermitCloser
-from consentry.consent.issued import SWEEP_INTERVAL_SECONDS
 from consentry.consent.messages import FenceAttempts, StopAttempts
-from consentry.consent.open_permits import PERMIT_GROUP, decode_permit
+from consentry.consent.permits.attempts import Attempts
+from consentry.consent.permits.closing import PermitCloser
+from consentry.consent.permits.issued import SWEEP_INTERVAL_SECONDS
+from consentry.consent.permits.open_permits import PERMIT_GROUP, decode_permit
 from consentry.model.errors import RevocationPendingError, UnavailableError
-from consentry.model.records import ScopeGeneration
-from tests.simulation.alliance.clients import create_outcome
-from tests.simulation.alliance.scenarios import SCOPE, delay_requests, start_workload
+from consentry.wire.records import ScopeGeneration
 from tests.simulation.alliance.test_delegation import count_requests, submit_draft
 from tests.simulation.alliance.test_escrow_work import slow_computations
-from tests.simulation.alliance.users import OFFICER
-from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.clients import create_outcome
+from tests.support.simulator.alliance.scenarios import SCOPE, delay_requests, start_workload
+from tests.support.simulator.alliance.users import OFFICER
+from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 
 @pytest.mark.parametrize("is_holder_silent", [False, True])

@@ -2,15 +2,15 @@
 
 import pytest
 
-from tests.simulation.alliance.scenarios import SCOPE, start_workload
 from tests.simulation.alliance.test_coverage import (
     get_machine,
     open_fetch,
     remove_members,
     revoke_scope,
 )
-from tests.simulation.alliance.workload import OWNERS, REQUESTER
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
+from tests.support.simulator.alliance.workload import OWNERS, REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no message reaches that member")

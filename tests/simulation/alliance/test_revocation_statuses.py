@@ -5,15 +5,15 @@ from dataclasses import replace
 
 import pytest
 
-from consentry.model.consent import Scope
 from consentry.model.errors import RefusalReason
-from tests.simulation.alliance.consents import create_policy
-from tests.simulation.alliance.restores import roll_back, take_snapshot
-from tests.simulation.alliance.scenarios import SCOPE, start_workload
+from consentry.wire.consent import Scope
 from tests.simulation.alliance.test_coverage import get_machine, open_fetch, revoke_scope
-from tests.simulation.alliance.users import ANALYST, OFFICER
-from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.consents import create_policy
+from tests.support.simulator.alliance.restores import roll_back, take_snapshot
+from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
+from tests.support.simulator.alliance.users import ANALYST, OFFICER
+from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 OWNER = OWNERS[0]
 

@@ -8,12 +8,11 @@ import pytest
 from msgspec import structs
 
 from consentry.consent.messages import RequestApproval
-from consentry.consent.older_attempts import OlderAttempts
-from consentry.consent.open_permits import PERMIT_GROUP
+from consentry.consent.permits.open_permits import PERMIT_GROUP
 from consentry.consent.resources import Resources
+from consentry.consent.rollback.older_attempts import OlderAttempts
 from consentry.escrow.messages import ProbeEscrow
 from consentry.ledger.requests import RecordedOutcome
-from consentry.model.contract import ReuseDraft
 from consentry.model.errors import (
     ConflictError,
     ConsentryError,
@@ -23,17 +22,18 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.membership import RosterChange, RosterEntry, compute_member_fingerprint
-from tests.simulation.alliance.restores import end_hold, force_recovery, take_snapshot
-from tests.simulation.alliance.scenarios import SCOPE, delay_requests, start_workload
+from consentry.wire.contract import ReuseDraft
 from tests.simulation.alliance.test_coverage import ADMIN, get_machine, open_fetch, remove_members
 from tests.simulation.alliance.test_delegation import submit_draft
 from tests.simulation.alliance.test_escrow_work import slow_computations
 from tests.simulation.alliance.test_late_requests import get_error
 from tests.simulation.alliance.test_revocation_statuses import list_revocations
-from tests.simulation.alliance.users import OFFICER, Analyst
-from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
-from tests.simulation.mutation import Edit, apply_mutation
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.restores import end_hold, force_recovery, take_snapshot
+from tests.support.simulator.alliance.scenarios import SCOPE, delay_requests, start_workload
+from tests.support.simulator.alliance.users import OFFICER, Analyst
+from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
 
 OWNER = OWNERS[0]
 

@@ -6,11 +6,11 @@ from dataclasses import replace
 import pytest
 
 from consentry.model.errors import RefusedError
-from tests.simulation.alliance.scenarios import SCOPE, start_workload
 from tests.simulation.alliance.test_coverage import get_machine, open_fetch, remove_members
 from tests.simulation.alliance.test_roster_changes import OWNER, add_member
-from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, REQUESTER
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
+from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 LACKS_REFUSAL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no permit request")
 

@@ -6,12 +6,12 @@ from dataclasses import replace
 import pytest
 
 from consentry.model.errors import RefusedError
-from tests.simulation.alliance.scenarios import start_workload
 from tests.simulation.alliance.test_coverage import get_machine, open_fetch, remove_members
 from tests.simulation.alliance.test_late_requests import get_error
 from tests.simulation.alliance.test_roster_changes import add_member
-from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 OWNER = OWNERS[0]
 RECORDS_NO_REFUSAL = pytest.mark.xfail(

@@ -6,12 +6,12 @@ from collections import Counter
 import pytest
 
 from consentry.escrow.stages.session import Session
-from tests.simulation.alliance.engine import FakeWorkspace
-from tests.simulation.alliance.scenarios import SCOPE, start_workload
 from tests.simulation.alliance.test_escrow_work import finish_run
-from tests.simulation.alliance.users import Analyst
-from tests.simulation.alliance.workload import ESCROW, OWNERS, REQUESTER
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.engine import FakeWorkspace
+from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
+from tests.support.simulator.alliance.users import Analyst
+from tests.support.simulator.alliance.workload import ESCROW, OWNERS, REQUESTER
+from tests.support.simulator.runner import run_simulation
 
 SEEDS = range(12)
 

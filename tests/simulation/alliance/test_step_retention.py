@@ -6,13 +6,13 @@ from unittest import mock
 import pytest
 
 from consentry.escrow.admission import Reservation
-from consentry.model.contract import ReuseDraft
-from tests.simulation.alliance.engine import FakeWorkspace
-from tests.simulation.alliance.scenarios import start_workload
-from tests.simulation.alliance.storage import FakeStorage
-from tests.simulation.alliance.workload import ESCROW
-from tests.simulation.mutation import Edit, apply_mutation
-from tests.simulation.runner import run_simulation
+from consentry.wire.contract import ReuseDraft
+from tests.support.simulator.alliance.engine import FakeWorkspace
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.storage import FakeStorage
+from tests.support.simulator.alliance.workload import ESCROW
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
 
 RETENTION_SECONDS = 15
 QUEUES = [

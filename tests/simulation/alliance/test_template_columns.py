@@ -6,15 +6,15 @@ import pytest
 from msgspec.structs import replace
 
 from consentry.consent.messages import CATALOG_LIFETIME_SECONDS
-from consentry.model.plan import Column
+from consentry.ir.plan import Column
 from consentry.planner.api import create_plan
-from tests.simulation.alliance import planner
-from tests.simulation.alliance.scenarios import start_workload
 from tests.simulation.alliance.test_conditions import apply_policy, call_service
-from tests.simulation.alliance.users import OFFICER, Analyst
-from tests.simulation.alliance.workload import OWNERS, REQUESTER
-from tests.simulation.mutation import Edit, apply_mutation
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance import planner
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.users import OFFICER, Analyst
+from tests.support.simulator.alliance.workload import OWNERS, REQUESTER
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
 
 OWNER, OTHER_OWNER = OWNERS
 ALL_COLUMNS = (*planner.COLUMNS, Column("score", "BIGINT"))

@@ -8,19 +8,19 @@ import pytest
 from consentry.ledger.intents import INTENT_GROUP, Intents
 from consentry.ledger.requests import ExpiredTokenError, RecordedOutcome
 from consentry.model.errors import AuthenticationError, UnavailableError
-from consentry.model.holds import EndHoldRequest
-from consentry.model.records import AUDIT_TOPIC
 from consentry.node.authentication import TokenStore
 from consentry.runs.recipient_index import RUN_TOPIC
-from tests.simulation.alliance.consents import create_policy
-from tests.simulation.alliance.restores import end_hold, get_hold, roll_back, take_snapshot
-from tests.simulation.alliance.scenarios import SCOPE, start_workload
+from consentry.wire.holds import EndHoldRequest
+from consentry.wire.records import AUDIT_TOPIC
 from tests.simulation.alliance.test_conditions import submit_draft
 from tests.simulation.alliance.test_late_requests import STRICT_POLICY
-from tests.simulation.alliance.users import ANALYST, OFFICER
-from tests.simulation.alliance.workload import INITIAL_POLICY, OWNERS, REQUESTER
-from tests.simulation.mutation import Edit, apply_mutation
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.consents import create_policy
+from tests.support.simulator.alliance.restores import end_hold, get_hold, roll_back, take_snapshot
+from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
+from tests.support.simulator.alliance.users import ANALYST, OFFICER
+from tests.support.simulator.alliance.workload import INITIAL_POLICY, OWNERS, REQUESTER
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
 
 OWNER = OWNERS[0]
 

@@ -5,14 +5,14 @@ from dataclasses import replace
 
 import pytest
 
-from consentry.consent.open_permits import PERMIT_GROUP
-from consentry.consent.validity import PreviewDeliveries
-from tests.simulation.alliance.scenarios import start_workload
+from consentry.consent.approval.validity import PreviewDeliveries
+from consentry.consent.permits.open_permits import PERMIT_GROUP
 from tests.simulation.alliance.test_coverage import get_machine, open_fetch, remove_members
 from tests.simulation.alliance.test_late_requests import get_error
 from tests.simulation.alliance.test_roster_changes import add_member
-from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS
+from tests.support.simulator.runner import run_simulation
 
 OWNER, SLOW_OWNER = OWNERS
 LEAVES_OPEN_PERMIT = pytest.mark.xfail(

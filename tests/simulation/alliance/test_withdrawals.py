@@ -5,17 +5,17 @@ from unittest import mock
 
 import pytest
 
-from consentry.consent.approvals import REVIEW_GROUP
+from consentry.consent.approval.approvals import REVIEW_GROUP
 from consentry.consent.messages import RequestApproval, WithdrawReview
-from consentry.model.consent import Scope
 from consentry.runs import coordination, submissions
-from tests.simulation.alliance.scenarios import delay_requests, start_workload
+from consentry.wire.consent import Scope
 from tests.simulation.alliance.test_conditions import RULE, apply_policy, call_service, submit_draft
 from tests.simulation.alliance.test_escrow_work import slow_computations
-from tests.simulation.alliance.users import ANALYST, OFFICER
-from tests.simulation.alliance.workload import OWNERS, REQUESTER
-from tests.simulation.mutation import Edit, apply_mutation
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.scenarios import delay_requests, start_workload
+from tests.support.simulator.alliance.users import ANALYST, OFFICER
+from tests.support.simulator.alliance.workload import OWNERS, REQUESTER
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
 
 
 async def cancel_run(machine, status):

@@ -7,24 +7,24 @@ import msgspec
 import pytest
 
 from consentry.consent.messages import DeleteDerivedData
-from consentry.consent.witnesses import GetWitness, StoreWitness, Witness
-from consentry.escrow.objects import RESULT_GROUP
+from consentry.consent.rollback.witnesses import GetWitness, StoreWitness, Witness
+from consentry.escrow.store.objects import RESULT_GROUP
 from consentry.ledger.messages import LedgerListLog
 from consentry.model.errors import ConsentryError
-from consentry.model.signing import Signer
-from tests.simulation.alliance.restores import (
+from consentry.wire.signing import Signer
+from tests.simulation.alliance.test_coverage import get_machine, open_fetch, revoke_scope
+from tests.support.simulator.alliance.restores import (
     end_hold,
     get_hold,
     roll_back,
     submit_during_hold,
     take_snapshot,
 )
-from tests.simulation.alliance.scenarios import SCOPE, delay_requests, start_workload
-from tests.simulation.alliance.test_coverage import get_machine, open_fetch, revoke_scope
-from tests.simulation.alliance.users import OFFICER, Analyst
-from tests.simulation.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
-from tests.simulation.mutation import Edit, apply_mutation
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.alliance.scenarios import SCOPE, delay_requests, start_workload
+from tests.support.simulator.alliance.users import OFFICER, Analyst
+from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
 
 OWNER = OWNERS[0]
 WITNESS_SECONDS = 120

@@ -10,7 +10,7 @@ import pytest
 from consentry.ledger.interface import Record
 from consentry.ledger.messages import Register
 from consentry.model.errors import UnavailableError
-from tests.simulation.ledger.archive_schedule import (
+from tests.support.simulator.ledger.archive_schedule import (
     OLD_TIME,
     ArchiveHistory,
     ArchivingMachine,
@@ -18,10 +18,10 @@ from tests.simulation.ledger.archive_schedule import (
     shorten_archive_intervals,
     verify_archived_state,
 )
-from tests.simulation.loop import Violation
-from tests.simulation.mutation import Edit, apply_mutation
-from tests.simulation.runner import run_simulation
-from tests.simulation.world import EPOCH_SECONDS, World
+from tests.support.simulator.loop import Violation
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
+from tests.support.simulator.world import EPOCH_SECONDS, World
 
 SETTLING_SECONDS = 90
 

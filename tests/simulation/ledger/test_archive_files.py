@@ -9,10 +9,10 @@ import pytest
 from consentry.ledger.archive import archiver
 from consentry.ledger.interface import Record
 from consentry.model.errors import UnavailableError
-from tests.simulation.disk import SimulatedArchiveFiles
-from tests.simulation.ledger.archive_schedule import OLD_TIME
 from tests.simulation.ledger.test_archive import SETTLING_SECONDS, start_member
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.disk import SimulatedArchiveFiles
+from tests.support.simulator.ledger.archive_schedule import OLD_TIME
+from tests.support.simulator.runner import run_simulation
 
 
 def list_data_digests(machine):

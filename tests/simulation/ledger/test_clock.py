@@ -5,8 +5,8 @@ import asyncio
 import pytest
 
 from consentry.ledger.clock import SAMPLE_INTERVAL_SECONDS
-from tests.simulation.runner import run_simulation
-from tests.simulation.world import EPOCH_SECONDS, ClockMachine, World
+from tests.support.simulator.runner import run_simulation
+from tests.support.simulator.world import EPOCH_SECONDS, ClockMachine, World
 
 HOUR_SECONDS = 3600
 

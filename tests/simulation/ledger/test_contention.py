@@ -6,9 +6,9 @@ from functools import partial
 import pytest
 
 from consentry.ledger.interface import Record
-from consentry.model.tasks import retry_while_unavailable
-from tests.simulation.ledger.scenarios import Scenario
-from tests.simulation.runner import run_simulation
+from consentry.runtime.tasks import retry_while_unavailable
+from tests.support.simulator.ledger.scenarios import Scenario
+from tests.support.simulator.runner import run_simulation
 
 LATENCY_SECONDS = 0.4
 TIMEOUT_SECONDS = 60

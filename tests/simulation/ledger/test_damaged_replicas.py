@@ -5,11 +5,11 @@ import asyncio
 import pytest
 
 from consentry.ledger.interface import Record
-from consentry.ledger.redo_log import BLOCK_BYTES
+from consentry.ledger.storage.redo_log import BLOCK_BYTES
 from consentry.model.errors import UnavailableError
-from tests.simulation.ledger.scenarios import HOLD_SECONDS, Scenario
 from tests.simulation.ledger.test_histories import append
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.ledger.scenarios import HOLD_SECONDS, Scenario
+from tests.support.simulator.runner import run_simulation
 
 RECORDS = [Record(f"policy/{number}", b"value", 1.5, topic="audits") for number in range(3)]
 

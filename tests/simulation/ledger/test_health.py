@@ -4,12 +4,12 @@ import asyncio
 
 import pytest
 
-from consentry.ledger import group_commit
 from consentry.ledger.interface import Record
+from consentry.ledger.storage import group_commit
 from consentry.model.errors import UnavailableError
-from tests.simulation.ledger.scenarios import Scenario
 from tests.simulation.ledger.test_histories import append
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.ledger.scenarios import Scenario
+from tests.support.simulator.runner import run_simulation
 
 RECORDS = [Record(f"key/{index}", b"", 0.0) for index in range(200)]
 

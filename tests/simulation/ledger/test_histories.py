@@ -8,10 +8,10 @@ import pytest
 from consentry.ledger.interface import GuardError, Record
 from consentry.ledger.messages import LedgerListLog
 from consentry.model.errors import UnavailableError
-from tests.simulation.ledger.scenarios import HOLD_SECONDS, Scenario
-from tests.simulation.loop import Violation
-from tests.simulation.mutation import Edit, apply_mutation
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.ledger.scenarios import HOLD_SECONDS, Scenario
+from tests.support.simulator.loop import Violation
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
 
 ABANDONED = [Record("policy/1", b"abandoned", 1.0), Record("policy/2", b"abandoned", 1.0)]
 CURRENT = Record("policy/1", b"current", 2.0)

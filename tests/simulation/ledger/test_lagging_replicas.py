@@ -8,10 +8,10 @@ from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.ledger.messages import LedgerBatch, LedgerFetch
 from consentry.transport.dispatch import encode_message
 from consentry.transport.framing import PAYLOAD_BYTES_MAX
-from tests.simulation.ledger.scenarios import HOLD_SECONDS, Scenario
 from tests.simulation.ledger.test_histories import append
-from tests.simulation.mutation import Edit, apply_mutation
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.ledger.scenarios import HOLD_SECONDS, Scenario
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
 
 RECORDS = [
     Record(f"large/{index:02}", bytes(1 << 20), float(index), "group", "topic")

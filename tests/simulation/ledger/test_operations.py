@@ -9,8 +9,8 @@ from consentry.ledger.interface import GuardError, Record, VoidEvent
 from consentry.ledger.messages import MESSAGE_BYTES_MAX, Accept, LedgerBatch, LedgerFetch, LogPage
 from consentry.model.encoding import decode
 from consentry.model.errors import ConflictError, InvalidRequestError, UnavailableError
-from tests.simulation.ledger.scenarios import Scenario
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.ledger.scenarios import Scenario
+from tests.support.simulator.runner import run_simulation
 
 
 def simulate(test):

@@ -6,11 +6,11 @@ import pytest
 
 from consentry.ledger.interface import Record
 from consentry.model.errors import UnavailableError
-from tests.simulation.ledger.scenarios import Scenario
-from tests.simulation.loop import Violation
-from tests.simulation.mutation import Edit, apply_mutation
-from tests.simulation.runner import run_simulation
-from tests.simulation.world import ClockMachine, World
+from tests.support.simulator.ledger.scenarios import Scenario
+from tests.support.simulator.loop import Violation
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
+from tests.support.simulator.world import ClockMachine, World
 
 RECORD = Record("decision/0", b"rejected", 0.0, topic="audit")
 

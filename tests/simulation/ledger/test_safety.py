@@ -2,9 +2,9 @@
 
 import pytest
 
-from tests.simulation.ledger.mutations import MUTATIONS
-from tests.simulation.ledger.scenarios import SCENARIOS
-from tests.simulation.runner import find_violation, run_seed, run_seeds, run_simulation
+from tests.support.simulator.ledger.mutations import MUTATIONS
+from tests.support.simulator.ledger.scenarios import SCENARIOS
+from tests.support.simulator.runner import find_violation, run_seed, run_seeds, run_simulation
 
 
 @pytest.mark.parametrize("first_seed", range(0, 80, 20))

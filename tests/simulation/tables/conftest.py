@@ -2,9 +2,9 @@ import asyncio
 
 import pytest
 
-from tests.simulation.loop import SimulatedLoop
-from tests.simulation.tables.cluster import StorageMachine
-from tests.simulation.world import World
+from tests.support.simulator.loop import SimulatedLoop
+from tests.support.simulator.table_cluster import StorageMachine
+from tests.support.simulator.world import World
 
 
 @pytest.fixture

@@ -8,11 +8,11 @@ from unittest import mock
 import pytest
 
 from consentry.model.identity import NodeId
-from tests.simulation.runner import run_simulation
-from tests.simulation.tables.cluster import DAY_SECONDS, StorageMachine
 from tests.simulation.tables.test_late_changes import ADMIN, NAME
 from tests.simulation.tables.test_wrong_clocks import purge_table
-from tests.simulation.world import World
+from tests.support.simulator.runner import run_simulation
+from tests.support.simulator.table_cluster import DAY_SECONDS, StorageMachine
+from tests.support.simulator.world import World
 
 pytestmark = pytest.mark.usefixtures("simulate")  # Runs file operations without threads
 

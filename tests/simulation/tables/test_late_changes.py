@@ -7,21 +7,22 @@ import pyarrow as pa
 import pytest
 from msgspec.structs import replace
 
+from consentry.contracts.table_rules import ColumnRequest, DeletionRequest, LoadRequest
 from consentry.ledger.interface import Record
 from consentry.ledger.requests import RecordedOutcome
 from consentry.model.encoding import compute_digest, encode
 from consentry.model.errors import AuthenticationError, ConflictError, StaleRequestError
 from consentry.model.identity import User
 from consentry.model.part_files import PartTooWideError
-from consentry.model.records import AUDIT_TOPIC, EventRecord, RosterVersion
-from consentry.model.tables import ColumnRequest, DeletionRequest, LoadRequest
 from consentry.node.authentication import TokenStore
 from consentry.node.roster_store import RosterStore
-from consentry.tables import parquet_tasks, store, upkeep_tasks
+from consentry.tables import mutation_tasks as upkeep_tasks
+from consentry.tables import parquet_tasks, store
 from consentry.tables.records import Snapshot
-from tests.simulation.alliance.clients import create_outcome
-from tests.simulation.tables.cluster import ADMIN
+from consentry.wire.records import AUDIT_TOPIC, EventRecord, RosterVersion
 from tests.simulation.tables.test_upkeep import delete_rows
+from tests.support.simulator.alliance.clients import create_outcome
+from tests.support.simulator.table_cluster import ADMIN
 
 NAME = "transfers"
 SECOND_ADMIN = User("admin_2", frozenset({"admin"}))

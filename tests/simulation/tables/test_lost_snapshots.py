@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from consentry.ledger.checksums import delete_dangling_open_rows
+from consentry.contracts.table_rules import DeletionRequest
+from consentry.ledger.storage.checksums import delete_dangling_open_rows
 from consentry.model.errors import NotFoundError, StaleRequestError
-from consentry.model.tables import DeletionRequest
 from consentry.runtime.cache import LruCache
 from consentry.tables.records import PART_PREFIX, SNAPSHOT_PREFIX
 from tests.simulation.tables.test_late_changes import ADMIN, NAME

@@ -5,8 +5,8 @@ from contextlib import suppress
 
 import pytest
 
+from consentry.contracts.table_rules import DeletionRequest, LoadRequest
 from consentry.model.errors import NotFoundError, UnavailableError
-from consentry.model.tables import DeletionRequest, LoadRequest
 from consentry.tables.records import PART_PREFIX
 from tests.simulation.tables.test_late_changes import ADMIN, NAME
 

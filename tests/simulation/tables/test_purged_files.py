@@ -8,14 +8,14 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from consentry.contracts.table_rules import DeletionRequest, LoadRequest
 from consentry.ledger import replicated
 from consentry.model.errors import ConflictError, StaleRequestError
-from consentry.model.tables import DeletionRequest, LoadRequest
 from consentry.node import purge_completion
 from consentry.tables import store
 from consentry.tables.replica import CHUNK_BYTES, ReadBlobChunk, StoreBlob
-from tests.simulation.tables.cluster import ADMIN
 from tests.simulation.tables.test_upkeep import delete_rows
+from tests.support.simulator.table_cluster import ADMIN
 
 ROWS = {"id": [7, 1]}
 

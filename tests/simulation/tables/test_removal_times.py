@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from consentry.model.tables import DeletionRequest
+from consentry.contracts.table_rules import DeletionRequest
 from tests.simulation.tables.test_confirmed_time import jump_clocks, run_with_peer
 from tests.simulation.tables.test_late_changes import ADMIN, NAME
 

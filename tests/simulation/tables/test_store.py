@@ -5,6 +5,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from consentry.contracts.table_rules import LoadRequest
 from consentry.model.encoding import decode
 from consentry.model.errors import (
     ConflictError,
@@ -17,10 +18,9 @@ from consentry.model.errors import (
 )
 from consentry.model.identity import User
 from consentry.model.part_files import CorruptPartError
-from consentry.model.records import AUDIT_TOPIC, EventRecord
-from consentry.model.tables import LoadRequest
 from consentry.tables import parquet_tasks
-from tests.simulation.tables.cluster import ADMIN, DAY_SECONDS, iter_chunks
+from consentry.wire.records import AUDIT_TOPIC, EventRecord
+from tests.support.simulator.table_cluster import ADMIN, DAY_SECONDS, iter_chunks
 
 
 async def list_events(machine):

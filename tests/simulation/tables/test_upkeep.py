@@ -4,11 +4,12 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from consentry.contracts.table_rules import ColumnRequest, DeletionRequest, LoadRequest
 from consentry.model.errors import ConflictError, InvalidRequestError, NotFoundError, RefusedError
-from consentry.model.tables import ColumnRequest, DeletionRequest, LoadRequest
-from consentry.tables import store, upkeep_tasks
-from tests.simulation.tables.cluster import ADMIN
+from consentry.tables import mutation_tasks as upkeep_tasks
+from consentry.tables import store
 from tests.simulation.tables.test_store import advance_clocks, list_events
+from tests.support.simulator.table_cluster import ADMIN
 
 
 async def delete_rows(machine, where, **options):

@@ -5,8 +5,8 @@ from unittest import mock
 
 import pytest
 
+from consentry.contracts.table_rules import DeletionRequest, LoadRequest
 from consentry.model.errors import ConflictError
-from consentry.model.tables import DeletionRequest, LoadRequest
 from tests.simulation.tables.test_late_changes import ADMIN, NAME
 from tests.simulation.tables.test_store import advance_clocks
 

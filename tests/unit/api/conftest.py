@@ -1,7 +1,7 @@
 import pytest
 
 import consentry
-from tests.unit.api.stubs import StubMember
+from tests.support.api.stubs import StubMember
 
 
 @pytest.fixture

@@ -11,7 +11,7 @@ from pyarrow import parquet
 
 from consentry.cli.main import COMMANDS, main
 from consentry.client.profile import write_profile
-from tests.unit.api.stubs import CONTRACT
+from tests.support.api.stubs import CONTRACT
 
 
 @pytest.fixture

@@ -17,10 +17,10 @@ import pytest
 import consentry
 from consentry.client import session
 from consentry.client.profile import write_profile
-from consentry.model.drafts import parse_draft
+from consentry.contracts.drafts import parse_draft
 from consentry.model.errors import NotFoundError, UnavailableError
 from consentry.node.api.connection import ClientConnection
-from tests.unit.api.stubs import CONTRACT, StubNode
+from tests.support.api.stubs import CONTRACT, StubNode
 
 SO_ATTACH_FILTER = 26
 

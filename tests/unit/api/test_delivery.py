@@ -9,8 +9,8 @@ import pyarrow as pa
 import pytest
 
 from consentry.model.errors import UnavailableError
-from tests.unit.api.http_client import get_headers, open_connection, send_request
-from tests.unit.api.stubs import wait_until
+from tests.support.api.http_client import get_headers, open_connection, send_request
+from tests.support.api.stubs import wait_until
 
 PATH = "/v1/runs/r/result"
 TCP_CLOSE = 7

@@ -14,7 +14,7 @@ import pytest
 import consentry
 from consentry.model.errors import OverloadedError
 from consentry.node.certificates import create_authority
-from tests.unit.api.stubs import CONTRACT, wait_until
+from tests.support.api.stubs import CONTRACT, wait_until
 
 
 def test_submit_repeats_one_key_at_another_node_when_the_first_pauses(member, client):

@@ -7,9 +7,9 @@ import pytest
 
 import consentry
 from consentry.model.errors import OverloadedError
-from consentry.model.rate_limit import RateLimiter
 from consentry.node.api.server import ROUTES
-from tests.unit.api.http_client import send_request
+from consentry.runtime.rate_limit import RateLimiter
+from tests.support.api.http_client import send_request
 
 
 @pytest.mark.parametrize(

@@ -6,11 +6,11 @@ from unittest import mock
 import pytest
 
 from consentry.ledger.interface import Record
-from consentry.model.consent import Scope
 from consentry.model.encoding import compute_digest, encode
 from consentry.model.errors import NotFoundError
-from consentry.model.records import ScopeGeneration
-from tests.unit.api.http_client import send_request
+from consentry.wire.consent import Scope
+from consentry.wire.records import ScopeGeneration
+from tests.support.api.http_client import send_request
 
 
 def store_record(member, key, value):

@@ -8,9 +8,9 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from consentry.model.errors import AuthenticationError, UnavailableError
 from consentry.node import authentication_oidc
 from consentry.node.authentication_config import OidcConfig
-from tests.unit.api.http_client import send_request
-from tests.unit.api.oidc_provider import run_provider
-from tests.unit.api.stubs import StubMember
+from tests.support.api.http_client import send_request
+from tests.support.api.oidc_provider import run_provider
+from tests.support.api.stubs import StubMember
 
 
 @pytest.fixture

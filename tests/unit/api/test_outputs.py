@@ -18,7 +18,7 @@ from consentry.client.loading.options import ColumnMapping, CsvOptions
 from consentry.client.loading.parts import iter_parts
 from consentry.client.profile import write_profile
 from consentry.model.errors import InvalidRequestError
-from tests.unit.api.stubs import CONTRACT, wait_until
+from tests.support.api.stubs import CONTRACT, wait_until
 
 DATE, TIME = datetime.date(2026, 10, 1), datetime.datetime(2026, 10, 2, 23, 30)
 

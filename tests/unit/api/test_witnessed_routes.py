@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from consentry.model.tables import LoadRequest
+from consentry.contracts.table_rules import LoadRequest
 from consentry.node.api import tables, tokens
 
 

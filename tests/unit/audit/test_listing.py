@@ -3,22 +3,22 @@ from unittest.mock import AsyncMock
 import msgspec
 import pytest
 
-from consentry.consent.audit import BATCH_RECORD_COUNT
-from consentry.consent.policies import PolicyVersion
+from consentry.consent.approval.policies import PolicyVersion
+from consentry.consent.audit.trail import BATCH_RECORD_COUNT
 from consentry.ledger.interface import VoidEvent
-from consentry.model.consent import DeletionReceipt, Scope
-from consentry.model.contract import Conditions
 from consentry.model.errors import PermissionDeniedError
 from consentry.model.identity import User
-from consentry.model.records import (
+from consentry.policy.document import Policy
+from consentry.wire.consent import DeletionReceipt, Scope
+from consentry.wire.contract import Conditions
+from consentry.wire.records import (
     DecisionRecord,
     EndorsementRecord,
     EventRecord,
     ScopeGeneration,
     ScopeRecord,
 )
-from consentry.policy.document import Policy
-from tests.unit.audit.trail import ESCROW_NODE, NODE, SIGNERS, Trail
+from tests.support.audit_trail import ESCROW_NODE, NODE, SIGNERS, Trail
 
 TARGET = ScopeGeneration(Scope("purpose", "fraud"), 1)
 REJECTION = DecisionRecord(is_approved=False, policy_version=1, officers=("officer",))
@@ -91,7 +91,7 @@ def test_pages_cover_exactly_the_matching_records(filters, expected_times, is_de
 @pytest.mark.parametrize("is_descending", [False, True])
 @pytest.mark.parametrize("limit", [1, 100])
 def test_indexed_search_skips_periods_and_finds_their_edges(is_descending, limit, monkeypatch):
-    monkeypatch.setattr("consentry.consent.audit.BATCH_RECORD_COUNT", 7)
+    monkeypatch.setattr("consentry.consent.audit.trail.BATCH_RECORD_COUNT", 7)
     trail = Trail()
     expected_times = [0, 59, 60, 61, 3000, 5999]
     for time in range(6000):

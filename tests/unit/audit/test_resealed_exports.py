@@ -6,20 +6,20 @@ import pytest
 from msgspec.structs import replace
 
 from consentry.client.audit_verification import InvalidExportError
-from consentry.model.consent import Scope
 from consentry.model.encoding import decode, encode
 from consentry.model.identity import NodeId
-from consentry.model.records import (
+from consentry.wire.consent import Scope
+from consentry.wire.records import (
     PermitRecord,
     ReleaseClosure,
     ReleaseRecord,
     ScopeGeneration,
     ScopeRecord,
 )
-from tests.unit.audit import trail as trail_module
+from tests.support import audit_trail as trail_module
+from tests.support.audit_trail import ESCROW_NODE, MEMBERS, Trail
+from tests.support.policies import create_contract
 from tests.unit.audit.test_verification import verify_lines
-from tests.unit.audit.trail import ESCROW_NODE, MEMBERS, Trail
-from tests.unit.policy.factories import create_contract
 
 
 def find_record(trail, prefix):

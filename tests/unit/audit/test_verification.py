@@ -7,14 +7,14 @@ import pytest
 from msgspec.structs import replace
 
 from consentry.client.audit_verification import InvalidExportError, verify_export
-from consentry.consent.audit import BATCH_RECORD_COUNT
-from consentry.model.audit_export import compute_line_hash
-from consentry.model.consent import Permit
+from consentry.consent.audit.trail import BATCH_RECORD_COUNT
 from consentry.model.encoding import encode
 from consentry.model.identity import NodeId
-from consentry.model.records import DecisionRecord
-from consentry.model.signing import Signed
-from tests.unit.audit.trail import MEMBERS, SIGNERS, Trail
+from consentry.wire.audit_export import compute_line_hash
+from consentry.wire.consent import Permit
+from consentry.wire.records import DecisionRecord
+from consentry.wire.signing import Signed
+from tests.support.audit_trail import MEMBERS, SIGNERS, Trail
 
 
 def verify_lines(lines, members=MEMBERS, on_release=None):

@@ -4,9 +4,9 @@ from unittest.mock import AsyncMock, Mock
 from consentry.consent.catalog import CatalogPublisher
 from consentry.consent.messages import GetCatalog, InvalidateCatalog, RefreshCatalog
 from consentry.model.identity import NodeId
-from consentry.model.storage import Catalog
 from consentry.transport.interface import Peer
-from tests.unit.transport.network_harness import run_async
+from consentry.wire.storage import Catalog
+from tests.support.transport import run_async
 
 GATEWAY = Peer(NodeId("requester", 0), 1)
 SIBLING = Peer(NodeId("owner", 1), 2)

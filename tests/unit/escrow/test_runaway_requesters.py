@@ -6,7 +6,7 @@ import pytest
 
 from consentry.escrow.admission import Admission, EscrowLimits, Reservation
 from consentry.runtime.priority import Priority
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.runner import run_simulation
 
 GIB = 1 << 30
 

@@ -5,10 +5,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from consentry.escrow.stream_hedging import pull_from_replicas
+from consentry.escrow.fetch.stream_hedging import pull_from_replicas
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.runner import run_simulation
 
 RESOURCES = SimpleNamespace(
     transport=SimpleNamespace(is_suspected=lambda node: False),

@@ -6,13 +6,13 @@ from unittest import mock
 import duckdb
 import pytest
 
-from consentry.engine.interface import StagedInput, StagedPart, TaskResult
+from consentry.escrow.stages.layout import STAGED_ROWS, Scheme, can_combine_scans
 from consentry.escrow.stages.messages import Task
-from consentry.escrow.stages.scheme import STAGED_ROWS, Scheme, can_combine_scans
 from consentry.escrow.stages.session import Session
-from consentry.model.plan import Column, PlanRequest, TableSchema
+from consentry.ir.plan import Column, PlanRequest, TableSchema
 from consentry.planner import api
-from tests.unit.planner.stage_execution import plan_stages
+from consentry.workers.interface import StagedInput, StagedPart, TaskResult
+from tests.support.planner.stage_execution import plan_stages
 
 BUCKET_COUNT = 4
 COLUMNS = (Column("payee", "BIGINT"), Column("booked", "TIMESTAMP"), Column("fee", "BIGINT"))

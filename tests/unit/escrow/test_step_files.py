@@ -2,7 +2,7 @@
 
 from types import SimpleNamespace
 
-from consentry.engine.object_files import delete_step_piece
+from consentry.escrow.store.object_files import delete_step_piece
 
 
 def test_step_that_is_stored_as_one_file_is_deleted(tmp_path):

@@ -3,9 +3,9 @@
 import pytest
 
 from consentry.consent.messages import PermitGrant
-from consentry.consent.step_keys import derive_step_key
-from consentry.escrow.objects import Origin
-from consentry.model.saved_steps import StepUnavailableError
+from consentry.consent.permits.step_keys import derive_step_key
+from consentry.escrow.store.objects import Origin
+from consentry.wire.saved_steps import StepUnavailableError
 
 ORIGINS = [Origin("1" * 64, ("a", "b"), None, None), Origin("2" * 64, ("a", "b", "c"), None, None)]
 SHARES = {

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from consentry.escrow import stream_hedging
+from consentry.escrow.fetch import stream_hedging
 from consentry.model.identity import NodeId
 
 NODES = [NodeId("bank", index) for index in range(5)]

@@ -4,11 +4,11 @@ from itertools import pairwise
 from types import SimpleNamespace
 
 from consentry.escrow.stages.graph import TaskGraph, format_task_key
+from consentry.escrow.stages.layout import Scheme
 from consentry.escrow.stages.messages import Location, TaskOutput
-from consentry.escrow.stages.scheme import Scheme
+from consentry.ir.plan import Plan
+from consentry.ir.stages import Stage, StageInput, StagePlan
 from consentry.model.identity import NodeId
-from consentry.model.plan import Plan
-from consentry.model.stages import Stage, StageInput, StagePlan
 
 BUCKET_COUNT = 16
 

@@ -5,7 +5,7 @@ import pytest
 from consentry.escrow.waits import get_wait_reason
 from consentry.model.errors import UnavailableError
 from consentry.transport import framing
-from tests.unit.transport.network_harness import Echo, Network, run_async
+from tests.support.transport import Echo, Network, run_async
 
 
 async def find_wait_reason(transport, node):

@@ -8,12 +8,12 @@ from contextlib import closing, suppress
 
 import pytest
 
-from consentry.ledger import database as database_module
-from consentry.ledger.database import initialize_database, open_database
 from consentry.ledger.interface import Record
 from consentry.ledger.messages import ListTopic, Register
-from consentry.ledger.redo_log import BLOCK_BYTES
-from consentry.ledger.schema import Table
+from consentry.ledger.storage import database as database_module
+from consentry.ledger.storage.database import initialize_database, open_database
+from consentry.ledger.storage.redo_log import BLOCK_BYTES
+from consentry.ledger.storage.schema import Table
 from consentry.model.errors import UnavailableError
 from tests.unit.ledger.test_database import copy_files, run_with_store, store_record
 

@@ -12,14 +12,14 @@ from contextlib import closing
 
 import pytest
 
-from consentry.ledger import database as database_module
-from consentry.ledger.database import FileDatabase, initialize_database, open_database
-from consentry.ledger.group_commit import UNSYNCED_CHANGE_COUNT_MAX
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.ledger.messages import ListTopic
-from consentry.ledger.redo_log import BLOCK_BYTES, encode_frame
-from consentry.ledger.schema import Table, apply_changes
-from consentry.ledger.store import Store
+from consentry.ledger.storage import database as database_module
+from consentry.ledger.storage.database import FileDatabase, initialize_database, open_database
+from consentry.ledger.storage.group_commit import UNSYNCED_CHANGE_COUNT_MAX
+from consentry.ledger.storage.redo_log import BLOCK_BYTES, encode_frame
+from consentry.ledger.storage.schema import Table, apply_changes
+from consentry.ledger.storage.store import Store
 from consentry.model.errors import ConflictError, InvalidRequestError, UnavailableError
 
 
@@ -84,7 +84,7 @@ def test_mismatched_database_is_refused(path):
 
 def test_second_process_cannot_open_the_replica(path):
     script = (
-        "import pathlib, sys; from consentry.ledger.database import open_database;"
+        "import pathlib, sys; from consentry.ledger.storage.database import open_database;"
         "open_database(pathlib.Path(sys.argv[1]), 3)"
     )
     with closing(open_database(path, 3)):

@@ -7,9 +7,9 @@ import subprocess
 
 import pytest
 
-from consentry.ledger.database import initialize_database, open_database
 from consentry.ledger.interface import Record
-from consentry.ledger.store import Store
+from consentry.ledger.storage.database import initialize_database, open_database
+from consentry.ledger.storage.store import Store
 from consentry.model.errors import UnavailableError
 from consentry.tables.blob_files import BlobDirectory
 

@@ -3,8 +3,8 @@
 import asyncio
 import random
 
-from consentry.ledger.database import FileDatabase
 from consentry.ledger.interface import Record
+from consentry.ledger.storage.database import FileDatabase
 from tests.unit.ledger.test_database import run_with_store
 
 

@@ -6,13 +6,13 @@ from contextlib import closing, suppress
 
 import pytest
 
-from consentry.ledger.database import initialize_database, open_database
 from consentry.ledger.interface import Record
-from consentry.ledger.locators import compute_locator, decode_locator
 from consentry.ledger.messages import ListTopic
-from consentry.ledger.redo_log import BLOCK_BYTES, RedoLog, encode_frame
-from consentry.ledger.schema import Table
-from consentry.ledger.store import Store
+from consentry.ledger.storage.database import initialize_database, open_database
+from consentry.ledger.storage.locators import compute_locator, decode_locator
+from consentry.ledger.storage.redo_log import BLOCK_BYTES, RedoLog, encode_frame
+from consentry.ledger.storage.schema import Table
+from consentry.ledger.storage.store import Store
 from consentry.model.errors import UnavailableError
 from tests.unit.ledger.test_corruption import flip_bit, list_offsets
 from tests.unit.ledger.test_database import copy_files, list_keys, store_record

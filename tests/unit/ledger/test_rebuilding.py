@@ -5,9 +5,9 @@ from contextlib import closing
 
 import pytest
 
-from consentry.ledger.database import open_database
 from consentry.ledger.interface import Record
-from consentry.ledger.schema import TABLE_LAYOUTS, Table
+from consentry.ledger.storage.database import open_database
+from consentry.ledger.storage.schema import TABLE_LAYOUTS, Table
 from consentry.model.errors import UnavailableError
 from tests.unit.ledger.test_corruption import flip_bit, list_offsets
 from tests.unit.ledger.test_database import copy_files, store_record

@@ -6,13 +6,13 @@ from contextlib import closing
 
 import pytest
 
-from consentry.ledger import schema
-from consentry.ledger.checksums import compute_checksum
-from consentry.ledger.database import open_database
 from consentry.ledger.interface import Record
-from consentry.ledger.locators import compute_locator
 from consentry.ledger.messages import ListTopic
-from consentry.ledger.schema import Table, apply_changes
+from consentry.ledger.storage import schema
+from consentry.ledger.storage.checksums import compute_checksum
+from consentry.ledger.storage.database import open_database
+from consentry.ledger.storage.locators import compute_locator
+from consentry.ledger.storage.schema import Table, apply_changes
 from consentry.model.errors import UnavailableError
 from tests.unit.ledger.test_database import run_with_store
 

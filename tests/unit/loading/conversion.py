@@ -7,8 +7,8 @@ import duckdb
 
 from consentry.client.loading.options import ColumnMapping, CsvOptions
 from consentry.client.loading.parts import iter_parts
-from consentry.model.plan import Column
-from consentry.model.storage import TableInfo
+from consentry.ir.plan import Column
+from consentry.wire.storage import TableInfo
 
 
 def convert(

@@ -13,9 +13,9 @@ import pytest
 
 from consentry.client.loading.options import ColumnMapping, CsvOptions
 from consentry.client.loading.parts import iter_parts
+from consentry.columnar.parquet_checks import find_inexact_columns
 from consentry.model.errors import InvalidRequestError
-from consentry.model.parquet_checks import find_inexact_columns
-from consentry.tables.upkeep_tasks import resolve_type
+from consentry.tables.mutation_tasks import resolve_type
 from tests.unit.loading.conversion import convert
 
 ZONE_FORMAT = "%Y-%m-%d %H:%M %Z"

@@ -18,15 +18,15 @@ SIGNATURE_TAGS = {
 }
 
 
-def list_leaf_types(base):
+def list_subclasses(base):
     children = [item for item in base.__subclasses__() if item.__module__.startswith("consentry.")]
-    return [leaf for child in children for leaf in list_leaf_types(child)] or [base]
+    return children + [item for child in children for item in list_subclasses(child)]
 
 
 def list_tagged_types():
     for module in pkgutil.walk_packages(consentry.__path__, "consentry."):
         importlib.import_module(module.name)
-    return list_leaf_types(Tagged)
+    return [item for item in list_subclasses(Tagged) if not getattr(item, "__parameters__", ())]
 
 
 def test_each_request_and_signed_document_declares_a_unique_tag():

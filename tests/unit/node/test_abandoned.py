@@ -5,9 +5,9 @@ from unittest import mock
 
 from consentry.ledger.interface import Record
 from consentry.model.encoding import encode
-from consentry.model.storage import TableInfo
 from consentry.node.abandoned import AbandonedPartPurger
 from consentry.tables.records import CatalogVersion, Purge, PurgeReference, Snapshot
+from consentry.wire.storage import TableInfo
 
 
 def test_directory_without_a_table_list_is_purged_by_columns(tmp_path):

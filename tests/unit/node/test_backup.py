@@ -14,15 +14,12 @@ import pytest
 from click.testing import CliRunner
 
 from consentry.cli.main import main
-from consentry.engine.encryption import ObjectWriter, derive_object_key
-from consentry.engine.messages import ObjectFile
 from consentry.ledger.archive.format import Manifest, compute_file_digest, encode_index
-from consentry.ledger.database import open_database
 from consentry.ledger.interface import Record
-from consentry.ledger.store import Store
+from consentry.ledger.storage.database import open_database
+from consentry.ledger.storage.store import Store
 from consentry.model.encoding import encode
 from consentry.model.files import write_versioned_file
-from consentry.model.storage import TableInfo
 from consentry.node import backup
 from consentry.node.certificates import create_authority, issue_node_certificate
 from consentry.node.config import load_secrets
@@ -31,6 +28,9 @@ from consentry.node.member_directory import MemberDirectory
 from consentry.node.provisioning import Endpoint
 from consentry.tables.blob_files import BlobDirectory
 from consentry.tables.records import CatalogVersion, LiveBlob, Part, Snapshot
+from consentry.wire.storage import TableInfo
+from consentry.workers.encryption import ObjectWriter, derive_object_key
+from consentry.workers.messages import ObjectFile
 
 PART, UNUSED_PART, RESULT, EXPIRED_RESULT, LOST_RESULT = (str(digit) * 32 for digit in range(5))
 EXPIRY_TIMES = {PART: None, UNUSED_PART: None, RESULT: 1e11, EXPIRED_RESULT: 1.0, LOST_RESULT: 1e11}
@@ -187,7 +187,7 @@ def test_sqlite_error_of_a_backup_names_the_ledger(directory, tmp_path, monkeypa
     def fail_write(*arguments):
         raise sqlite3.OperationalError("disk I/O error")
 
-    monkeypatch.setattr("consentry.ledger.database.apply_changes", fail_write)
+    monkeypatch.setattr("consentry.ledger.storage.database.apply_changes", fail_write)
     result = run_node_command("backup", directory, tmp_path / "backup")
     assert (result.exit_code, "ledger.db: disk I/O error" in result.output) == (1, True)
     assert not (tmp_path / "backup" / "node.toml").exists()

@@ -1,6 +1,6 @@
 import pytest
 
-from tests.unit.planner.execution import Alliance
+from tests.support.planner.execution import Alliance
 
 OWNERS = ("bank_01", "bank_02", "bank_03")
 

@@ -6,7 +6,7 @@ import duckdb
 import pytest
 
 from consentry.model.errors import InvalidContractError
-from tests.unit.planner.execution import Alliance
+from tests.support.planner.execution import Alliance
 
 ROW_COUNT = 40
 COLUMNS = ("n", "n::DOUBLE", "n::VARCHAR", "[n]")

@@ -3,7 +3,7 @@
 import pytest
 
 from consentry.model.errors import InvalidContractError
-from tests.unit.planner.execution import Alliance
+from tests.support.planner.execution import Alliance
 
 WINDOW_FILTER = "sum(amount) FILTER (kind = 'cash') OVER (ORDER BY id)"
 QUERIES = [

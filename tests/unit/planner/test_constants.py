@@ -5,13 +5,13 @@ import datetime
 import pandas
 import pytest
 
-from consentry.model.drafts import load_draft
+from consentry.contracts.drafts import load_draft
+from consentry.contracts.parameters import create_parameters, resolve_type_tags
+from consentry.ir.plan import Column, PlanRequest, TableSchema
 from consentry.model.errors import InvalidContractError, InvalidRequestError
-from consentry.model.parameters import create_parameters, resolve_type_tags
-from consentry.model.plan import Column, PlanRequest, TableSchema
 from consentry.model.sql import quote_literal
 from consentry.planner.api import check_postconditions, find_draft_checks, run_checks
-from consentry.tables.upkeep_tasks import check_condition
+from consentry.tables.mutation_tasks import check_condition
 
 COLUMNS = {
     "id": "INTEGER",

@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from consentry.model.plan import ReuseCandidate, ReuseRequest
+from consentry.ir.plan import ReuseCandidate, ReuseRequest
 from consentry.planner.api import create_reuse_plan
-from tests.unit.planner.execution import Alliance
-from tests.unit.planner.reduced_execution import ReducedRun
+from tests.support.planner.execution import Alliance
+from tests.support.planner.reduced_execution import ReducedRun
 from tests.unit.planner.test_stages import assert_stages_match_pooled
 
 PAYMENTS = "FROM alliance.payments"

@@ -3,7 +3,7 @@ import random
 import duckdb
 import pytest
 
-from tests.unit.planner.join_queries import create_alliance
+from tests.support.planner.join_queries import create_alliance
 
 JOIN = "FROM alliance.payments p JOIN alliance.logins l ON p.account = l.account"
 DAY = "l.booked::DATE"

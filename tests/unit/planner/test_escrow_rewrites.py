@@ -1,6 +1,6 @@
 import pytest
 
-from tests.unit.planner.join_queries import create_alliance
+from tests.support.planner.join_queries import create_alliance
 
 TRACE = """
 WITH RECURSIVE reached(id, hop) AS (

@@ -4,9 +4,9 @@ import duckdb
 import pytest
 from msgspec.structs import replace
 
-from consentry.model.plan import FormRequest
+from consentry.ir.plan import FormRequest
 from consentry.planner.api import find_form_defect
-from tests.unit.planner.execution import Alliance
+from tests.support.planner.execution import Alliance
 from tests.unit.planner.test_group_guards import (
     SUM,
     banks,

@@ -3,8 +3,8 @@ import sys
 
 import pytest
 
+from consentry.ir.plan import Column, PlanRequest, TableSchema
 from consentry.model.encoding import compute_digest, encode
-from consentry.model.plan import Column, PlanRequest, TableSchema
 from consentry.planner.api import create_plan, find_tables
 
 ALL_ACCOUNT_COLUMNS = "account name ssn country score tags Home Address"

@@ -6,11 +6,11 @@ bank_01 requests and receives the result. bank_02 sets `min_group_size` for `acc
 import pytest
 from msgspec.structs import replace
 
+from consentry.contracts.parameters import create_parameters
+from consentry.ir.plan import MIN_GROUP_SIZE_PARAMETER, FormRequest, GroupGuard
 from consentry.model.errors import InvalidContractError
-from consentry.model.parameters import create_parameters
-from consentry.model.plan import MIN_GROUP_SIZE_PARAMETER, FormRequest, GroupGuard
 from consentry.planner.api import create_plan, find_form_defect
-from tests.unit.planner.execution import Alliance, fetch_table
+from tests.support.planner.execution import Alliance, fetch_table
 
 SIZE_MIN = 10
 # Each bank has 20 customers in each of the regions north and south. Customer 7 of bank_02 is the

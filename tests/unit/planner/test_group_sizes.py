@@ -1,6 +1,6 @@
 import pytest
 
-from tests.unit.planner.execution import Alliance
+from tests.support.planner.execution import Alliance
 
 # Region north has 5 visits by 2 people, and south has 3 visits by 3 people.
 SETUP_SQL = """

@@ -5,10 +5,10 @@ import re
 import pytest
 from msgspec.structs import replace
 
-from consentry.model.parameters import create_parameters
-from consentry.model.plan import MIN_GROUP_SIZE_PARAMETER, FormRequest, GroupGuard
+from consentry.contracts.parameters import create_parameters
+from consentry.ir.plan import MIN_GROUP_SIZE_PARAMETER, FormRequest, GroupGuard
 from consentry.planner.api import create_plan, find_form_defect
-from tests.unit.planner.execution import fetch_table
+from tests.support.planner.execution import fetch_table
 from tests.unit.planner.test_equivalence import QUERIES, VALUES
 
 

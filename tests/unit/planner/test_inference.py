@@ -1,9 +1,9 @@
 import pytest
 
-from consentry.model.flows import create_flows
 from consentry.planner.api import create_plan
 from consentry.protocol.containment import find_excess
-from tests.unit.planner.join_queries import create_alliance, create_query
+from consentry.wire.flows import create_flows
+from tests.support.planner.join_queries import create_alliance, create_query
 
 SINCE = "p.booked >= TIMESTAMP '2027-02-01'"
 PAIRS = "SELECT p.id, l.id AS login FROM alliance.payments p {} alliance.logins l ON {}"

@@ -8,7 +8,7 @@ from collections import Counter
 import pytest
 
 from consentry.model.errors import InvalidContractError
-from tests.unit.planner.execution import Alliance
+from tests.support.planner.execution import Alliance
 
 KINDS = ("INNER", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI")
 OPERATORS = {">=": operator.ge, ">": operator.gt, "<=": operator.le, "<": operator.lt}

@@ -4,8 +4,8 @@ from random import Random
 import pyarrow
 import pytest
 
-from consentry.engine.worker.relations import create_table_source
-from tests.unit.planner.execution import Alliance
+from consentry.escrow.compute.relations import create_table_source
+from tests.support.planner.execution import Alliance
 from tests.unit.planner.test_stages import LARGE, assert_stages_match_pooled, executor
 
 TABLE_COUNT = 12

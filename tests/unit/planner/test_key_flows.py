@@ -2,7 +2,7 @@ import pytest
 from msgspec import structs
 
 from consentry.model.errors import InvalidContractError
-from consentry.model.flows import create_flows
+from consentry.wire.flows import create_flows
 
 KEYS = ["accounts.account"]
 LISTED = "(FROM bank_01.accounts WHERE country = 'US')"

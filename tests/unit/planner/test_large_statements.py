@@ -2,8 +2,8 @@
 
 import pytest
 
+from consentry.dialect import database
 from consentry.model.errors import InvalidContractError
-from consentry.planner import database
 
 TEMPLATES = {
     "values": (

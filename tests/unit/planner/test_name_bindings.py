@@ -2,7 +2,7 @@
 
 import pytest
 
-from consentry.model.plan import Column, PlanRequest, TableSchema
+from consentry.ir.plan import Column, PlanRequest, TableSchema
 from consentry.planner.api import create_plan, find_variable_binding
 
 JOIN = "FROM bank_01.requests r JOIN bank_02.accounts a ON r.id = a.id"

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.unit.planner.execution import Alliance
+from tests.support.planner.execution import Alliance
 
 STAYS_IN_ESCROW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="conservative plan")
 

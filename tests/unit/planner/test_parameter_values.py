@@ -5,12 +5,12 @@ from decimal import Decimal
 
 import pytest
 
-from consentry.model import parameters
+from consentry.contracts import parameters
+from consentry.contracts.parameters import create_parameters
+from consentry.ir.plan import Parameter
 from consentry.model.errors import InvalidContractError
-from consentry.model.parameters import create_parameters
-from consentry.model.plan import Parameter
 from consentry.planner import api
-from tests.unit.planner.stage_execution import plan_stages
+from tests.support.planner.stage_execution import plan_stages
 from tests.unit.planner.test_constants import check_draft
 
 PAYMENTS = "FROM alliance.payments"

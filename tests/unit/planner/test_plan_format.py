@@ -9,9 +9,10 @@ from pathlib import Path
 import _duckdb
 import pytest
 
+from consentry.dialect import bound_expressions, bound_plans, plan_format
+from consentry.dialect.plan_format import NODE_FORMATS
 from consentry.model.errors import InvalidContractError
-from consentry.planner import binding, bound_expressions, bound_plans, plan_format
-from consentry.planner.plan_format import NODE_FORMATS
+from consentry.planner.frontend import binding
 from tests.unit.planner.test_bound_constructs import QUERIES as CONSTRUCT_QUERIES
 from tests.unit.planner.test_equivalence import QUERIES, VALUES
 

@@ -7,13 +7,13 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from consentry.ir.plan import GroupGuard
 from consentry.model.errors import InvalidContractError
-from consentry.model.flows import create_flows
-from consentry.model.plan import GroupGuard
 from consentry.planner.api import create_plan
 from consentry.protocol.containment import find_excess, is_check_declared
-from tests.unit.planner.join_queries import ID_FORMS, create_alliance, create_query
-from tests.unit.planner.reduced_execution import ReducedRun
+from consentry.wire.flows import create_flows
+from tests.support.planner.join_queries import ID_FORMS, create_alliance, create_query
+from tests.support.planner.reduced_execution import ReducedRun
 
 LOOKUP = (
     "SELECT p.id, a.name FROM alliance.payments p {} alliance.accounts a "

@@ -2,10 +2,10 @@ import re
 
 import pytest
 
+from consentry.ir.plan import Column, PlanRequest, TableSchema
 from consentry.model.errors import InvalidContractError
-from consentry.model.plan import Column, PlanRequest, TableSchema
 from consentry.planner.api import check_postconditions, create_plan, find_tables
-from tests.unit.planner.execution import connect
+from tests.support.planner.execution import connect
 
 EXPECTED_MESSAGES = {
     "": "expected one SELECT statement, found 0",

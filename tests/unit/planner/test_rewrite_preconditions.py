@@ -4,8 +4,8 @@ import duckdb
 import pytest
 
 from consentry.model.encoding import encode
-from tests.unit.planner.execution import Alliance
-from tests.unit.planner.stage_execution import plan_stages
+from tests.support.planner.execution import Alliance
+from tests.support.planner.stage_execution import plan_stages
 from tests.unit.planner.test_stages import run_stages
 
 PAYMENTS = "FROM alliance.payments"

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from consentry.model.plan import GROUP_SIZE, GroupGuard
+from consentry.ir.plan import GROUP_SIZE, GroupGuard
 from consentry.planner.api import create_plan
 from tests.unit.planner.test_group_guards import banks, list_rows
 

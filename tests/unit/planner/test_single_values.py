@@ -11,11 +11,11 @@ import pyarrow.parquet
 import pytest
 from msgspec.structs import replace
 
+from consentry.contracts.parameters import create_parameters
+from consentry.ir.plan import MIN_GROUP_SIZE_PARAMETER, FormRequest, GroupGuard
 from consentry.model.errors import InvalidContractError
-from consentry.model.parameters import create_parameters
-from consentry.model.plan import MIN_GROUP_SIZE_PARAMETER, FormRequest, GroupGuard
 from consentry.planner.api import create_plan, find_form_defect
-from tests.unit.planner.disclosure_data import (
+from tests.support.planner.disclosure_data import (
     LIMITS,
     PARAMETERS,
     SECRET_COLUMNS,
@@ -23,7 +23,7 @@ from tests.unit.planner.disclosure_data import (
     create_tables,
     list_queries,
 )
-from tests.unit.planner.execution import Alliance, fetch_table, normalize_rows
+from tests.support.planner.execution import Alliance, fetch_table, normalize_rows
 
 BANKS = ("bank_01", "bank_02", "bank_03")
 # Values of the target and the peer. Only the first target is above the parameter `guess`.

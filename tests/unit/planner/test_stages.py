@@ -7,13 +7,13 @@ import pyarrow
 import pytest
 from msgspec.structs import replace
 
+from consentry.contracts.parameters import create_parameters, get_python_value
+from consentry.ir.plan import MIN_GROUP_SIZE_PARAMETER, GroupGuard
+from consentry.ir.stages import FragmentLayout, format_fragment_hash
 from consentry.model.errors import ConflictError
-from consentry.model.parameters import create_parameters, get_python_value
-from consentry.model.plan import MIN_GROUP_SIZE_PARAMETER, GroupGuard
-from consentry.model.stages import FragmentLayout, format_fragment_hash
 from consentry.planner.api import create_plan, find_hash_keys
-from tests.unit.planner.execution import Alliance, create_table, fetch_table
-from tests.unit.planner.stage_execution import StageExecutor, plan_stages
+from tests.support.planner.execution import Alliance, create_table, fetch_table
+from tests.support.planner.stage_execution import StageExecutor, plan_stages
 from tests.unit.planner.test_equivalence import QUERIES, VALUES
 
 LARGE, MEDIUM, SMALL = 1 << 34, 1 << 22, 1 << 10

@@ -5,10 +5,10 @@ import json
 import pytest
 from msgspec.structs import replace
 
-from consentry.model.plan import MIN_GROUP_SIZE_PARAMETER, GroupGuard
+from consentry.dialect.syntax import iter_nodes
+from consentry.ir.plan import MIN_GROUP_SIZE_PARAMETER, GroupGuard
 from consentry.planner.api import create_plan
-from consentry.planner.syntax import iter_nodes
-from tests.unit.planner.execution import Alliance
+from tests.support.planner.execution import Alliance
 from tests.unit.planner.test_group_guards import (
     SIZE_MIN,
     banks,

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.unit.planner.execution import Alliance
+from tests.support.planner.execution import Alliance
 from tests.unit.planner.test_stages import assert_stages_match_pooled
 
 OWNERS = ("bank_01", "bank_02", "bank_03", "bank_04")

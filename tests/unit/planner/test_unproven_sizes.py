@@ -4,7 +4,7 @@ import random
 
 import pytest
 
-from tests.unit.planner.execution import Alliance
+from tests.support.planner.execution import Alliance
 from tests.unit.planner.test_group_guards import SIZE_MIN, banks, list_rows, run_query
 from tests.unit.planner.test_use_independence import MATCHES, TESTS
 

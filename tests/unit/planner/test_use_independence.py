@@ -8,7 +8,7 @@ import random
 
 import pytest
 
-from tests.unit.planner.execution import Alliance
+from tests.support.planner.execution import Alliance
 
 OFFSET = 1000
 SETUP_SQL = """

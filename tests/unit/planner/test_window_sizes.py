@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from consentry.model.plan import MIN_GROUP_SIZE_PARAMETER
+from consentry.ir.plan import MIN_GROUP_SIZE_PARAMETER
 from consentry.planner.api import create_plan
 from tests.unit.planner.test_group_guards import banks, create_request, list_rows, run_query
 from tests.unit.planner.test_stages import run_stages

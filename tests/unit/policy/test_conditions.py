@@ -4,13 +4,13 @@ import datetime
 
 import pytest
 
-from consentry.model.contract import Conditions
-from consentry.model.hashes import get_template_hash
-from consentry.model.plan import GroupGuard
+from consentry.contracts.hashes import get_template_hash
+from consentry.ir.plan import GroupGuard
 from consentry.policy.document import parse_policy
 from consentry.policy.evaluation import evaluate_contract
 from consentry.policy.loosening import list_loosenings
-from tests.unit.policy.factories import create_contract
+from consentry.wire.contract import Conditions
+from tests.support.policies import create_contract
 
 GUARD = GroupGuard(((None, "transactions"),))
 TEMPLATE = {"name": "reviewed", "hash": get_template_hash(create_contract())}

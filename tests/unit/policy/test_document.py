@@ -7,7 +7,7 @@ from consentry.model.encoding import decode, encode
 from consentry.model.errors import InvalidContractError, InvalidPolicyError
 from consentry.policy.document import Policy, parse_policy
 from consentry.policy.preconditions import check_preconditions, find_failed_precondition
-from tests.unit.policy.factories import FULL_POLICY
+from tests.support.policies import FULL_POLICY
 
 HASH = "a" * 64
 

@@ -4,15 +4,15 @@ from decimal import Decimal
 import pytest
 from msgspec.structs import replace
 
-from consentry.model.contract import Conditions, Function, ReuseTerms
+from consentry.contracts.hashes import get_function_hash, get_template_hash
+from consentry.ir.plan import GroupGuard
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import RefusalReason
-from consentry.model.hashes import get_function_hash, get_template_hash
-from consentry.model.plan import GroupGuard
 from consentry.policy.document import Policy, Rule, parse_policy
 from consentry.policy.evaluation import evaluate_contract, evaluate_limits
 from consentry.policy.variables import RULE_DIALECT, VARIABLES
-from tests.unit.policy.factories import create_contract
+from consentry.wire.contract import Conditions, Function, ReuseTerms
+from tests.support.policies import create_contract
 
 OWNER = "bank_02"
 FUNCTION = Function("train", "def train(context): ...")

@@ -10,13 +10,13 @@ from decimal import Decimal
 import msgspec
 import pytest
 
-from consentry.model.description import summarize_contract
-from consentry.model.drafts import draft_to_document, parse_draft, validate_contract
+from consentry.contracts.description import summarize_contract
+from consentry.contracts.drafts import draft_to_document, parse_draft, validate_contract
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import InvalidContractError, InvalidPolicyError
 from consentry.policy.document import Policy, parse_policy
 from consentry.policy.evaluation import evaluate_contract
-from tests.unit.policy.factories import FULL_POLICY, create_contract
+from tests.support.policies import FULL_POLICY, create_contract
 
 CASE_COUNT = int(os.environ.get("CONSENTRY_FUZZ_CASES", "3000"))
 FULL_CONTRACT = """

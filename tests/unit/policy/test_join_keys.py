@@ -1,15 +1,15 @@
 import pytest
 from msgspec.structs import replace
 
-from consentry.model.contract import Conditions, ReuseTerms
-from consentry.model.description import describe_flows, summarize_contract
-from consentry.model.drafts import parse_draft, validate_contract
+from consentry.contracts.description import describe_flows, summarize_contract
+from consentry.contracts.drafts import parse_draft, validate_contract
+from consentry.contracts.hashes import get_template_hash
 from consentry.model.errors import InvalidContractError
-from consentry.model.hashes import get_template_hash
-from consentry.model.views import SharedKeys
 from consentry.policy.document import parse_policy
 from consentry.policy.evaluation import evaluate_contract, evaluate_review
-from tests.unit.policy.factories import create_contract, create_key_flow_contract
+from consentry.wire.contract import Conditions, ReuseTerms
+from consentry.wire.views import SharedKeys
+from tests.support.policies import create_contract, create_key_flow_contract
 
 CONTRACT = create_key_flow_contract()
 RULE = {"name": "all", "when": "true", "action": "approve"}

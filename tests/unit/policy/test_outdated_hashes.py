@@ -2,7 +2,7 @@
 
 import pytest
 
-from consentry.model.hashes import get_template_hash
+from consentry.contracts.hashes import get_template_hash
 from consentry.policy.document import parse_policy
 from consentry.policy.evaluation import evaluate_contract, evaluate_review
 from tests.unit.policy.test_template_columns import JOIN, KEY_SQL, create_variant

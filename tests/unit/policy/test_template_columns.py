@@ -3,11 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from consentry.model.hashes import compute_text_hash, get_template_hash
-from consentry.model.plan import Column, TableSchema
+from consentry.contracts.hashes import compute_text_hash, get_template_hash
+from consentry.ir.plan import Column, TableSchema
 from consentry.policy.document import parse_policy
 from consentry.policy.evaluation import evaluate_contract
-from tests.unit.policy.factories import create_contract
+from tests.support.policies import create_contract
 
 JOIN = "FROM bank_03.requests r JOIN bank_02.accounts AS a ON r.number = a.id"
 EXISTS = "FROM bank_02.accounts a WHERE EXISTS (FROM bank_03.requests r WHERE {})"

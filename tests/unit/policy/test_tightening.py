@@ -7,13 +7,13 @@ from itertools import product
 import pytest
 from msgspec.structs import replace
 
-from consentry.model.contract import Conditions, Function
-from consentry.model.hashes import get_function_hash, get_template_hash
-from consentry.model.plan import GroupGuard
+from consentry.contracts.hashes import get_function_hash, get_template_hash
+from consentry.ir.plan import GroupGuard
 from consentry.policy.document import parse_policy
 from consentry.policy.evaluation import evaluate_contract, evaluate_review
 from consentry.policy.loosening import list_loosenings
-from tests.unit.policy.factories import create_contract, create_key_flow_contract
+from consentry.wire.contract import Conditions, Function
+from tests.support.policies import create_contract, create_key_flow_contract
 
 MEMBER = "bank_02"
 ACTIONS = ("approve", "review", "reject")

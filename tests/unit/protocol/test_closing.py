@@ -5,11 +5,11 @@ from itertools import combinations
 import pytest
 from nacl.signing import SigningKey
 
-from consentry.model.consent import Attempt, DeliveryEnd, FenceReceipt
 from consentry.model.errors import PermissionDeniedError
 from consentry.model.identity import MemberInfo, NodeId, Roster
-from consentry.model.signing import Signer
 from consentry.protocol.closing import Closing, Evidence, find_route, get_return_evidence
+from consentry.wire.consent import Attempt, DeliveryEnd, FenceReceipt
+from consentry.wire.signing import Signer
 
 ESCROW_NODE, GATEWAY = NodeId("escrow", 0), NodeId("requester", 0)
 ALL_EVIDENCE_SETS = [

@@ -7,10 +7,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from consentry.model.flows import Flows, create_flows
-from consentry.model.plan import Column, PlanRequest, TableSchema
+from consentry.ir.plan import Column, PlanRequest, TableSchema
 from consentry.planner.api import create_plan
 from consentry.protocol.containment import find_excess
+from consentry.wire.flows import Flows, create_flows
 
 COLUMNS = (Column("a", "INTEGER"), Column("b", "INTEGER"), Column("c", "VARCHAR"))
 TABLES = (TableSchema("bank_01", "t", COLUMNS), TableSchema("bank_02", "t", COLUMNS))

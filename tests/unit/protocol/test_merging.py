@@ -5,10 +5,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from consentry.model.consent import Attempt
 from consentry.model.encoding import decode
 from consentry.model.errors import UnavailableError
 from consentry.protocol.merging import verify_inputs
+from consentry.wire.consent import Attempt
 
 # As release 0.3.0 stored it, and the id that its permits name
 PARTITIONED_ATTEMPT = (

@@ -5,7 +5,7 @@ import pytest
 
 from consentry.runtime.preemption import PreemptibleSlots, retry_if_preempted
 from consentry.runtime.priority import Priority, PrioritySemaphore
-from tests.simulation.runner import run_simulation
+from tests.support.simulator.runner import run_simulation
 
 ENDLESS = 3600
 

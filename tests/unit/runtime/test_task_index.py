@@ -3,8 +3,8 @@
 import asyncio
 
 from consentry.model.errors import UnavailableError
-from consentry.model.tasks import TaskSet
 from consentry.runtime.task_index import TaskIndex
+from consentry.runtime.tasks import TaskSet
 
 
 def test_running_task_is_shared_and_a_failed_one_is_started_again():

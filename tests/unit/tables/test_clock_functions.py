@@ -2,9 +2,9 @@
 
 import pytest
 
+from consentry.ir.plan import Column
 from consentry.model.errors import InvalidRequestError
-from consentry.model.plan import Column
-from consentry.tables.upkeep_tasks import check_condition
+from consentry.tables.mutation_tasks import check_condition
 
 
 @pytest.mark.parametrize(

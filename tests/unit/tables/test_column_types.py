@@ -1,6 +1,6 @@
 import pytest
 
-from consentry.model.column_types import is_widening, unite_types
+from consentry.contracts.column_types import is_widening, unite_types
 
 
 @pytest.mark.parametrize(

@@ -1,7 +1,7 @@
-from consentry.model.storage import Blob
-from consentry.model.tables import PART_ROWS_TARGET
+from consentry.contracts.table_rules import PART_ROWS_TARGET
 from consentry.tables.layout import find_merge_start
 from consentry.tables.records import Part
+from consentry.wire.storage import Blob
 
 
 def create_part(row_count, index=0):

@@ -8,7 +8,7 @@ from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
 from consentry.transport import framing, inbound
 from consentry.transport.interface import Lane
-from tests.unit.transport.network_harness import (
+from tests.support.transport import (
     Block,
     Echo,
     Identify,

@@ -14,7 +14,7 @@ from consentry.model.errors import (
 from consentry.model.identity import NodeId
 from consentry.transport import dispatch, framing
 from consentry.transport.interface import Lane, Request
-from tests.unit.transport.network_harness import (
+from tests.support.transport import (
     Block,
     Download,
     Echo,

@@ -9,7 +9,7 @@ from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
 from consentry.transport.handshakes import HandshakeThreads
 from consentry.transport.interface import Lane
-from tests.unit.transport.network_harness import (
+from tests.support.transport import (
     Block,
     Download,
     Echo,

@@ -6,7 +6,7 @@ import pytest
 from consentry.model.errors import ConflictError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.transport.hedging import WATCH_DELAY_SECONDS, hedge
-from tests.unit.transport.network_harness import run_async, wait_until
+from tests.support.transport import run_async, wait_until
 
 NODES = [NodeId("bank", index) for index in range(3)]
 

@@ -9,7 +9,7 @@ from consentry.model.identity import NodeId
 from consentry.runtime import liveness
 from consentry.runtime.liveness import FailureDetector, LoadEstimate
 from consentry.transport.hedging import call_member, hedge
-from tests.unit.transport.network_harness import Block, Echo, Network, run_async, wait_until
+from tests.support.transport import Block, Echo, Network, run_async, wait_until
 
 
 class Pinger:

@@ -13,10 +13,9 @@ import pyarrow.parquet
 from consentry.client.loading.exact_casts import INTERVAL_MILLISECONDS_MAX
 from consentry.client.loading.options import LoadProgress
 from consentry.client.loading.source import SOURCE_VIEW, Source, Workspace
-from consentry.model.arrow_trees import has_period_type, iter_arrays, replace_types
-from consentry.model.errors import InvalidRequestError
-from consentry.model.pandas_times import find_pandas_time_types, restore_pandas_times
-from consentry.model.parquet_checks import (
+from consentry.columnar.arrow_trees import has_period_type, iter_arrays, replace_types
+from consentry.columnar.pandas_times import find_pandas_time_types, restore_pandas_times
+from consentry.columnar.parquet_checks import (
     GREGORIAN_START,
     check_page_checksums,
     exceeds_nanosecond_range,
@@ -27,6 +26,7 @@ from consentry.model.parquet_checks import (
     is_wide_decimal,
     iter_leaf_types,
 )
+from consentry.model.errors import InvalidRequestError
 from consentry.model.sql import quote_literal
 
 _JULIAN_DAYS_BEFORE_EPOCH = 719_470  # From 1 March of the year 0 to 1970-01-01

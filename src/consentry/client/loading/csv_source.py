@@ -36,9 +36,9 @@ from consentry.client.loading.source import (
 )
 from consentry.client.loading.temporary_copy import TemporaryCopy
 from consentry.client.unique_names import make_unique
+from consentry.contracts.table_rules import COLUMN_COUNT_MAX
 from consentry.model.errors import InvalidRequestError
 from consentry.model.sql import quote_literal
-from consentry.model.tables import COLUMN_COUNT_MAX
 
 _HEAD_LINE_COUNT = 100
 _COPY_CHARACTER_COUNT = 4 << 20

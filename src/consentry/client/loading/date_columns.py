@@ -10,7 +10,7 @@ from consentry.client.loading.column_names import ColumnNames
 from consentry.client.loading.source import Source, normalize_header
 from consentry.client.loading.text_column import DATE_TYPE_IDS
 from consentry.client.loading.text_forms import Form, classify_text, clean_text, parse_year
-from consentry.model.expressions import parse_expression
+from consentry.columnar.expressions import parse_expression
 
 DATE_NAME_PATTERN = re.compile(r"(^|_)(date|datetime|timestamp|dob|fecha)(_|$)|datum$|_(at|on)$")
 

@@ -17,14 +17,14 @@ from consentry.client.loading.options import ColumnMapping
 from consentry.client.loading.projection import Projection
 from consentry.client.loading.source import Source
 from consentry.client.loading.time_zones import check_time_zone
-from consentry.model.errors import InvalidRequestError
-from consentry.model.expressions import (
+from consentry.columnar.expressions import (
     describe_error,
     format_expression,
     list_parsed_names,
     parse_expression,
 )
-from consentry.model.plan import Column
+from consentry.ir.plan import Column
+from consentry.model.errors import InvalidRequestError
 from consentry.model.sql import quote_identifier, quote_literal
 
 _DERIVED_VIEW = "derived"

@@ -7,8 +7,8 @@ import duckdb
 from consentry.client.loading.exact_casts import NUMBER_TYPE_IDS
 from consentry.client.loading.source import Source
 from consentry.client.loading.text_column import DATE_TYPE_IDS
+from consentry.columnar.expressions import bind_expression, format_expression, list_text_operands
 from consentry.model.errors import InvalidRequestError
-from consentry.model.expressions import bind_expression, format_expression, list_text_operands
 
 _FRACTIONAL_TYPE_PATTERN = re.compile("DECIMAL|DOUBLE|FLOAT")
 _DATE_TYPE_PATTERN = re.compile("DATE|TIMESTAMP")

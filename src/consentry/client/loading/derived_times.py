@@ -5,12 +5,12 @@ from collections.abc import Collection, Mapping
 import duckdb
 
 from consentry.client.loading.time_zones import LOCAL_TYPE_IDS, ZONED_TYPE_IDS
-from consentry.model.errors import InvalidRequestError
-from consentry.model.expressions import (
+from consentry.columnar.expressions import (
     bind_expression,
     format_expression,
     list_zone_conversions,
 )
+from consentry.model.errors import InvalidRequestError
 from consentry.model.sql import quote_identifier
 
 LOCAL_TIME_SUFFIX = "#local"  # Of an input column that holds local times as they are written

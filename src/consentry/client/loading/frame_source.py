@@ -9,7 +9,7 @@ import pyarrow
 
 from consentry.client.loading.arrow_source import open_table, spool_stream
 from consentry.client.loading.source import Source, Workspace
-from consentry.model.arrow_exports import (
+from consentry.columnar.arrow_exports import (
     check_inferred_column,
     find_polars_problems,
     find_relation_problems,

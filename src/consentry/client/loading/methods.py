@@ -19,10 +19,7 @@ from consentry.client.loading.options import (
 )
 from consentry.client.session import ClientBase, quote
 from consentry.client.worker_threads import run_in_thread, start_thread
-from consentry.model.api import REQUEST_ID_HEADER
-from consentry.model.errors import InvalidRequestError, NotFoundError, StaleRequestError
-from consentry.model.storage import TableInfo
-from consentry.model.tables import (
+from consentry.contracts.table_rules import (
     PARQUET_MEDIA_TYPE,
     ColumnRequest,
     DeletionRequest,
@@ -33,6 +30,9 @@ from consentry.model.tables import (
     UploadedPart,
     normalize_table_name,
 )
+from consentry.model.errors import InvalidRequestError, NotFoundError, StaleRequestError
+from consentry.wire.api import REQUEST_ID_HEADER
+from consentry.wire.storage import TableInfo
 
 if TYPE_CHECKING:
     from consentry.client.loading.parts import EncodedPart

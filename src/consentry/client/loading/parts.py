@@ -31,11 +31,11 @@ from consentry.client.loading.options import (
 from consentry.client.loading.projection import Projection
 from consentry.client.loading.source import Source, Workspace, check_unchanged, normalize_header
 from consentry.client.loading.target_types import resolve_type_ids
+from consentry.columnar.part_options import choose_part_options
+from consentry.contracts.table_rules import PART_BYTES_TARGET, PART_ROWS_TARGET
 from consentry.model.errors import InvalidRequestError
-from consentry.model.part_options import choose_part_options
 from consentry.model.sql import quote_literal
-from consentry.model.storage import TableInfo
-from consentry.model.tables import PART_BYTES_TARGET, PART_ROWS_TARGET
+from consentry.wire.storage import TableInfo
 
 _BATCH_ROW_COUNT = 8192
 _PART_ARROW_BYTES_TARGET = 2 * PART_BYTES_TARGET

@@ -35,12 +35,12 @@ from consentry.client.loading.time_zones import (
     check_time_zone,
     convert_local_time,
 )
+from consentry.columnar.expressions import parse_type
+from consentry.contracts.table_rules import UNDETERMINED_TYPE, check_column_names, unite_columns
+from consentry.ir.plan import Column
 from consentry.model.errors import InvalidRequestError
-from consentry.model.expressions import parse_type
-from consentry.model.plan import Column
 from consentry.model.sql import quote_identifier, quote_literal
-from consentry.model.storage import TableInfo
-from consentry.model.tables import UNDETERMINED_TYPE, check_column_names, unite_columns
+from consentry.wire.storage import TableInfo
 
 _UNNAMED_INDEX_PREFIX = "__index_level_"  # pandas exports an unnamed index under such a name.
 _LOSSY_TYPE_PATTERN = re.compile("INTERVAL|TIME WITH")  # Parquet stores only some values.

@@ -7,9 +7,9 @@ import duckdb
 
 from consentry.client.loading.column_names import ColumnNames
 from consentry.client.loading.options import ColumnMapping
+from consentry.contracts.table_rules import UNDETERMINED_TYPE
+from consentry.ir.plan import Column
 from consentry.model.errors import InvalidRequestError
-from consentry.model.plan import Column
-from consentry.model.tables import UNDETERMINED_TYPE
 
 
 def resolve_type_ids(

@@ -37,8 +37,8 @@ from consentry.client.loading.time_zones import (
     ZONED_TYPE_IDS,
     convert_local_time,
 )
+from consentry.contracts.table_rules import UNDETERMINED_TYPE
 from consentry.model.sql import quote_literal
-from consentry.model.tables import UNDETERMINED_TYPE
 
 DATE_TYPE_IDS = ZONED_TYPE_IDS | {"date", "timestamp", "timestamp_ns"}
 SERIAL_HINT = (

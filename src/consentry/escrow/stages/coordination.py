@@ -8,10 +8,10 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from consentry.consent.resources import Resources
-from consentry.engine.interface import StagedInput
 from consentry.escrow.attempts import Execution
 from consentry.escrow.messages import EXECUTION_TIMEOUT_SECONDS, ExecuteRun
 from consentry.escrow.stages.graph import TaskGraph
+from consentry.escrow.stages.layout import Scheme, list_final_inputs, list_saving_inputs
 from consentry.escrow.stages.messages import (
     DeleteOutputs,
     EndSession,
@@ -23,16 +23,16 @@ from consentry.escrow.stages.messages import (
     Task,
     TaskOutput,
 )
-from consentry.escrow.stages.pieces import LostInputError
-from consentry.escrow.stages.scheme import Scheme, list_final_inputs, list_saving_inputs
 from consentry.escrow.stages.session import Session
 from consentry.escrow.stages.sessions import Sessions
+from consentry.escrow.stages.shuffle_blocks import LostInputError
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
-from consentry.model.saved_steps import StepPiece
-from consentry.model.tasks import gather_or_cancel, wait_for_first
 from consentry.protocol.merging import verify_inputs
+from consentry.runtime.tasks import gather_or_cancel, wait_for_first
 from consentry.runtime.timings import enter_phase
+from consentry.wire.saved_steps import StepPiece
+from consentry.workers.interface import StagedInput
 
 _JOIN_TIMEOUT_SECONDS = 1.5  # The run goes ahead without a slower node
 _RENEWAL_INTERVAL_SECONDS = 0.5

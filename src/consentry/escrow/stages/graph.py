@@ -10,15 +10,15 @@ from collections.abc import Callable, Iterator, Sequence
 from msgspec.structs import replace
 
 from consentry.escrow.stages.grouping import group_buckets
-from consentry.escrow.stages.messages import Location, Piece, Task, TaskOutput
-from consentry.escrow.stages.scheme import (
+from consentry.escrow.stages.layout import (
     FIRST_SHARE,
     STAGED_ROWS,
     Scheme,
     list_final_inputs,
     list_saving_inputs,
 )
-from consentry.model.stages import Stage, StageInput, find_piece_indexes, list_piece_buckets
+from consentry.escrow.stages.messages import Location, Piece, Task, TaskOutput
+from consentry.ir.stages import Stage, StageInput, find_piece_indexes, list_piece_buckets
 from consentry.protocol.merging import has_conflict
 
 # For each stage and node. Few transfers at a time make the buckets arrive in order.

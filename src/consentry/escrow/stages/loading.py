@@ -5,16 +5,16 @@ from functools import partial
 
 from consentry.consent.messages import BucketRequest, InputRequest, ReleaseRequest
 from consentry.consent.resources import Resources
-from consentry.engine.interface import StagedPart, StagedStream
 from consentry.escrow.attempts import Execution
-from consentry.escrow.encrypted_requests import encrypt_request
+from consentry.escrow.fetch.encrypted_requests import encrypt_request
+from consentry.escrow.fetch.input_fetcher import pull_from_owner
+from consentry.escrow.stages.layout import Scheme, Source
 from consentry.escrow.stages.messages import Task
-from consentry.escrow.stages.scheme import Scheme, Source
-from consentry.escrow.staging import pull_from_owner
 from consentry.model.encoding import encode
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
-from consentry.model.tasks import TaskSet, gather_or_cancel
+from consentry.runtime.tasks import TaskSet, gather_or_cancel
+from consentry.workers.interface import StagedPart, StagedStream
 
 # Of Arrow data. Each request costs the owner a ledger write, and its buckets arrive together.
 _REQUEST_BYTES = 16 << 20

@@ -6,10 +6,10 @@ from msgspec import Struct
 
 from consentry.consent.streams import StreamRequest
 from consentry.escrow.messages import ExecuteRun
-from consentry.escrow.stages.scheme import Scheme
+from consentry.escrow.stages.layout import Scheme
 from consentry.model.identity import NodeId
-from consentry.model.saved_steps import StepPiece
 from consentry.transport.interface import Request
+from consentry.wire.saved_steps import StepPiece
 
 PieceId = tuple[str, int, str]  # The id of an output, and the bucket and owner of a `Piece`
 

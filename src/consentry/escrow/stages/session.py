@@ -7,7 +7,29 @@ from collections.abc import Hashable, Mapping, Sequence
 from msgspec.structs import replace
 
 from consentry.consent.resources import Resources
-from consentry.engine.interface import (
+from consentry.escrow.admission import Admission, format_requester
+from consentry.escrow.attempts import Execution
+from consentry.escrow.stages.graph import format_task_key
+from consentry.escrow.stages.layout import FIRST_SHARE, STAGED_ROWS, Scheme, is_read_by_bucket
+from consentry.escrow.stages.loading import BucketLoader
+from consentry.escrow.stages.messages import Location, Task, TaskOutput
+from consentry.escrow.stages.shares import ShareLoader
+from consentry.escrow.stages.shuffle_blocks import PieceParts, PieceStore
+from consentry.escrow.store.objects import check_retention
+from consentry.escrow.store.retained_inputs import RetainedInputs
+from consentry.escrow.store.step_access import StepAccess
+from consentry.ir.plan import Plan
+from consentry.ir.stages import Stage, StageInput, format_fragment_hash, list_piece_buckets
+from consentry.model.errors import UnavailableError
+from consentry.model.sql import quote_identifier
+from consentry.protocol.merging import verify_inputs
+from consentry.runtime.priority import Priority
+from consentry.runtime.task_index import TaskIndex
+from consentry.runtime.tasks import TaskSet, gather_or_cancel
+from consentry.runtime.timings import Stopwatch
+from consentry.wire.retention import format_remaining_sql
+from consentry.wire.saved_steps import StepPiece
+from consentry.workers.interface import (
     Job,
     Relation,
     StagedInput,
@@ -17,28 +39,6 @@ from consentry.engine.interface import (
     TaskResult,
     count_input_bytes,
 )
-from consentry.escrow.admission import Admission, format_requester
-from consentry.escrow.attempts import Execution
-from consentry.escrow.objects import check_retention
-from consentry.escrow.retained_inputs import RetainedInputs
-from consentry.escrow.stages.graph import format_task_key
-from consentry.escrow.stages.loading import BucketLoader
-from consentry.escrow.stages.messages import Location, Task, TaskOutput
-from consentry.escrow.stages.pieces import PieceParts, PieceStore
-from consentry.escrow.stages.scheme import FIRST_SHARE, STAGED_ROWS, Scheme, is_read_by_bucket
-from consentry.escrow.stages.shares import ShareLoader
-from consentry.escrow.step_access import StepAccess
-from consentry.model.errors import UnavailableError
-from consentry.model.plan import Plan
-from consentry.model.retention import format_remaining_sql
-from consentry.model.saved_steps import StepPiece
-from consentry.model.sql import quote_identifier
-from consentry.model.stages import Stage, StageInput, format_fragment_hash, list_piece_buckets
-from consentry.model.tasks import TaskSet, gather_or_cancel
-from consentry.protocol.merging import verify_inputs
-from consentry.runtime.priority import Priority
-from consentry.runtime.task_index import TaskIndex
-from consentry.runtime.timings import Stopwatch
 
 _FETCHING_TASK_COUNT = 3  # So that one task computes while the inputs of the next arrive
 _ROW_POSITION_BITS = 37

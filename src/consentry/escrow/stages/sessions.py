@@ -6,15 +6,13 @@ from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from typing import NoReturn
 
-from consentry.consent.attempts import Attempts
 from consentry.consent.contracts import Contracts
+from consentry.consent.permits.attempts import Attempts
 from consentry.consent.resources import Resources
-from consentry.engine.interface import OutgoingStream, StagedInput
 from consentry.escrow.admission import Admission, format_requester
 from consentry.escrow.attempts import AttemptRunner, Execution
 from consentry.escrow.cancellations import Cancellations
-from consentry.escrow.objects import list_origins
-from consentry.escrow.retained_inputs import RetainedInputs
+from consentry.escrow.stages.layout import Scheme
 from consentry.escrow.stages.messages import (
     DeleteOutputs,
     EndSession,
@@ -26,18 +24,20 @@ from consentry.escrow.stages.messages import (
     RunTask,
     TaskReply,
 )
-from consentry.escrow.stages.pieces import LostInputError
-from consentry.escrow.stages.scheme import Scheme
 from consentry.escrow.stages.session import Session
-from consentry.escrow.step_access import StepAccess
-from consentry.escrow.step_pieces import StepPieces
+from consentry.escrow.stages.shuffle_blocks import LostInputError
+from consentry.escrow.store.objects import list_origins
+from consentry.escrow.store.retained_inputs import RetainedInputs
+from consentry.escrow.store.step_access import StepAccess
+from consentry.escrow.store.step_pieces import StepPieces
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
-from consentry.model.saved_steps import StepUnavailableError
-from consentry.model.tasks import wait_for_first
 from consentry.protocol.merging import check_exchange
 from consentry.protocol.releasing import are_origins_permitted
+from consentry.runtime.tasks import wait_for_first
 from consentry.transport.interface import Peer
+from consentry.wire.saved_steps import StepUnavailableError
+from consentry.workers.interface import OutgoingStream, StagedInput
 
 # A session outlives its coordinating node by this time, so that a successor finds its outputs.
 _LEASE_SECONDS = 30.0

@@ -11,18 +11,18 @@ from collections.abc import Awaitable, Callable, Sequence
 
 from consentry.consent.messages import InputRequest, ReleaseRequest
 from consentry.consent.resources import Resources
-from consentry.engine.interface import StagedInput, StagedPart, StagedStream
 from consentry.escrow.attempts import Execution
-from consentry.escrow.cell_pulls import CellPuller
-from consentry.escrow.encrypted_requests import encrypt_request
-from consentry.escrow.retained_inputs import RetainedInputs
-from consentry.escrow.stages.pieces import PieceParts
-from consentry.escrow.stages.scheme import Scheme, Source
-from consentry.escrow.staging import pull_from_owner
+from consentry.escrow.fetch.cell_pulls import CellPuller
+from consentry.escrow.fetch.encrypted_requests import encrypt_request
+from consentry.escrow.fetch.input_fetcher import pull_from_owner
+from consentry.escrow.stages.layout import Scheme, Source
+from consentry.escrow.stages.shuffle_blocks import PieceParts
+from consentry.escrow.store.retained_inputs import RetainedInputs
 from consentry.model.encoding import encode
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
-from consentry.model.tasks import gather_or_cancel
+from consentry.runtime.tasks import gather_or_cancel
+from consentry.workers.interface import StagedInput, StagedPart, StagedStream
 
 # Hashes rows of a fragment, and returns them by bucket.
 RowDivider = Callable[[StagedInput], Awaitable[dict[int, StagedPart]]]

@@ -22,14 +22,14 @@ from consentry.ledger.archive.format import (
 from consentry.ledger.archive.reader import ArchiveFileError
 from consentry.ledger.archive.replication import SCRUB_INTERVAL_SECONDS, ArchiveReplication
 from consentry.ledger.archive.rule import AGE_SECONDS_MIN, has_archived_kind, is_archivable
-from consentry.ledger.index import Entry
 from consentry.ledger.interface import Record, get_precedence
 from consentry.ledger.messages import ListTopic
-from consentry.ledger.store import Store
-from consentry.model.environment import Environment
+from consentry.ledger.storage.index import Entry
+from consentry.ledger.storage.store import Store
 from consentry.model.errors import ConsentryError, UnavailableError
-from consentry.model.records import CONTRACT_TOPIC
-from consentry.model.tasks import TaskSet
+from consentry.runtime.environment import Environment
+from consentry.runtime.tasks import TaskSet
+from consentry.wire.records import CONTRACT_TOPIC
 
 CHECK_INTERVAL_SECONDS = 3600.0
 # Each lookup of an absent key searches every segment's index, so segments should be few.

@@ -19,7 +19,7 @@ from msgspec import Struct
 
 from consentry.ledger.archive.rule import get_kind
 from consentry.ledger.interface import Record
-from consentry.ledger.locators import find_tag
+from consentry.ledger.storage.locators import find_tag
 from consentry.model.encoding import encode
 
 MANIFEST_TOPIC = "archive"

@@ -21,8 +21,8 @@ from consentry.ledger.archive.format import (
 )
 from consentry.ledger.archive.rule import has_archived_kind
 from consentry.ledger.interface import Record, get_precedence
-from consentry.ledger.locators import compute_locator
 from consentry.ledger.messages import ListTopic
+from consentry.ledger.storage.locators import compute_locator
 from consentry.model.encoding import decode
 from consentry.model.errors import UnavailableError
 

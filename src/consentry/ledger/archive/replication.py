@@ -16,7 +16,7 @@ from consentry.ledger.archive.format import (
 from consentry.ledger.archive.reader import ArchiveFileError, ArchiveReader
 from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.model.identity import NodeId
-from consentry.model.tasks import gather_or_cancel
+from consentry.runtime.tasks import gather_or_cancel
 from consentry.transport.interface import Lane, Peer, Request, ResponseT, Transport
 
 SCRUB_INTERVAL_SECONDS = 86400.0

@@ -5,13 +5,13 @@ from typing import Annotated, Literal
 from aiohttp import web
 from msgspec import Meta
 
-from consentry.consent.audit import AuditLog
-from consentry.model.api import Page
-from consentry.model.audit_export import EXPORT_MEDIA_TYPE
+from consentry.consent.audit.trail import AuditLog
 from consentry.model.errors import InvalidRequestError
-from consentry.model.views import AuditRecord
 from consentry.node.api.contract_ids import resolve_contract_id
 from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
+from consentry.wire.api import Page
+from consentry.wire.audit_export import EXPORT_MEDIA_TYPE
+from consentry.wire.views import AuditRecord
 
 UnixTime = Annotated[float, Meta(ge=0, le=2**40)]
 

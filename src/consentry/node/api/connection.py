@@ -8,8 +8,8 @@ from typing import cast
 
 from aiohttp import web
 
-from consentry.engine.sockets import disconnect_socket
 from consentry.runs.delivery import Fetch
+from consentry.streams.sockets import disconnect_socket
 
 _POLL_SECONDS_MIN = 0.02
 _POLL_SECONDS_MAX = 0.5

@@ -4,8 +4,8 @@ import re
 
 from consentry.consent.contracts import get_contract_key
 from consentry.model.errors import InvalidRequestError
-from consentry.model.records import CONTRACT_TOPIC
 from consentry.node.api.routing import Call
+from consentry.wire.records import CONTRACT_TOPIC
 
 
 async def resolve_contract_id(call: Call, text: str) -> str:

@@ -12,27 +12,27 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
+from consentry.contracts.drafts import parse_draft
+from consentry.contracts.table_rules import ColumnRequest, DeletionRequest
 from consentry.ledger.requests import RecordedOutcome
 from consentry.model import errors
-from consentry.model.api import (
+from consentry.model.conversion import convert_document, suggest_name
+from consentry.model.documents import DOCUMENT_BYTES_MAX, load_document
+from consentry.model.identity import User
+from consentry.node.api.authenticator import Authenticator, find_token_id
+from consentry.node.api.routing import JSON_MEDIA_TYPE, REQUEST_ID, Call, Route
+from consentry.node.context import NodeContext
+from consentry.node.metrics import Metrics
+from consentry.policy.document import Policy, parse_policy
+from consentry.runtime.rate_limit import RateLimiter
+from consentry.wire.api import (
     REQUEST_ID_HEADER,
     ApproveRequest,
     ErrorResponse,
     RejectRequest,
     RevokeRequest,
 )
-from consentry.model.contract import ContractDraft
-from consentry.model.conversion import convert_document, suggest_name
-from consentry.model.documents import DOCUMENT_BYTES_MAX, load_document
-from consentry.model.drafts import parse_draft
-from consentry.model.identity import User
-from consentry.model.rate_limit import RateLimiter
-from consentry.model.tables import ColumnRequest, DeletionRequest
-from consentry.node.api.authenticator import Authenticator, find_token_id
-from consentry.node.api.routing import JSON_MEDIA_TYPE, REQUEST_ID, Call, Route
-from consentry.node.context import NodeContext
-from consentry.node.metrics import Metrics
-from consentry.policy.document import Policy, parse_policy
+from consentry.wire.contract import ContractDraft
 
 _logger = logging.getLogger(__name__)
 

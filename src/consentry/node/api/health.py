@@ -5,12 +5,12 @@ from contextlib import suppress
 
 from aiohttp import web
 
-from consentry.model.api import NodeHealth, NodeState, PeerHealth
 from consentry.model.errors import UnavailableError
-from consentry.model.tasks import gather_or_cancel
 from consentry.node.api.routing import Call, Router
 from consentry.node.context import NodeContext
 from consentry.node.metrics import METRICS_MEDIA_TYPE, get_disk_free_bytes
+from consentry.runtime.tasks import gather_or_cancel
+from consentry.wire.api import NodeHealth, NodeState, PeerHealth
 
 router = Router()
 

@@ -1,7 +1,7 @@
 """Routes for the hold that follows a restore or a rollback."""
 
-from consentry.model.holds import EndHoldRequest, HoldStatus
 from consentry.node.api.routing import Call, Router
+from consentry.wire.holds import EndHoldRequest, HoldStatus
 
 router = Router()
 

@@ -4,10 +4,10 @@ A node has every such record, because it merges its peers' records before it ser
 """
 
 from consentry.ledger.interface import Ledger
-from consentry.model.consent import Scope
 from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import ConsentryError, ErrorInfo
-from consentry.model.records import ScopeGeneration
+from consentry.wire.consent import Scope
+from consentry.wire.records import ScopeGeneration
 
 
 def check_review_request(ledger: Ledger, identity: tuple[str | None, str, str, object]) -> None:

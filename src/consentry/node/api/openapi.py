@@ -6,9 +6,9 @@ from typing import Any
 
 import msgspec
 
-from consentry.model.api import ErrorResponse
 from consentry.model.version import VERSION
 from consentry.node.api.routing import JSON_MEDIA_TYPE, Route
+from consentry.wire.api import ErrorResponse
 
 Schema = dict[str, Any]
 

@@ -4,11 +4,11 @@ from typing import Annotated, Any
 
 import msgspec
 
-from consentry.consent.policies import PolicyProposal, PolicyVersion
-from consentry.model.api import PolicyInfo, PolicyPreview, PolicyProposalInfo
+from consentry.consent.approval.policies import PolicyProposal, PolicyVersion
 from consentry.model.policy_version_line import remove_version_lines
 from consentry.node.api.routing import Call, Router
 from consentry.policy.document import VERSION_COMMENT, Policy, format_policy
+from consentry.wire.api import PolicyInfo, PolicyPreview, PolicyProposalInfo
 
 router = Router()
 

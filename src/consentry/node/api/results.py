@@ -7,7 +7,6 @@ from typing import Annotated
 import msgspec
 from aiohttp import HttpVersion11, web
 
-from consentry.model.api import ARROW_STREAM_MEDIA_TYPE, FETCH_ID_HEADER, WaitSeconds
 from consentry.model.errors import (
     ConflictError,
     ConsentryError,
@@ -20,6 +19,7 @@ from consentry.node.api.connection import ClientConnection
 from consentry.node.api.routing import Call, Router
 from consentry.node.authentication import TOKEN_PREFIX
 from consentry.runs.delivery import Fetch
+from consentry.wire.api import ARROW_STREAM_MEDIA_TYPE, FETCH_ID_HEADER, WaitSeconds
 
 router = Router()
 

@@ -1,11 +1,11 @@
 """Routes for officers: list, approve and reject contracts."""
 
-from consentry.model.api import ApproveRequest, Page, RejectRequest
-from consentry.model.validation import check_conditions
-from consentry.model.views import ContractInfo
+from consentry.contracts.validation import check_conditions
 from consentry.node.api.contract_ids import resolve_contract_id
 from consentry.node.api.legacy_requests import check_review_request
 from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
+from consentry.wire.api import ApproveRequest, Page, RejectRequest
+from consentry.wire.views import ContractInfo
 
 router = Router()
 

@@ -1,12 +1,12 @@
 """Routes for revoking and reinstating scopes, and for what escrows still hold."""
 
-from consentry.model.api import Name, Page, ReinstateRequest, RevokeRequest
-from consentry.model.consent import MEMBER_SCOPE_KINDS, Scope, ScopeKind
 from consentry.model.errors import ConflictError
-from consentry.model.views import Holding, RevocationPreview, RevocationStatus
 from consentry.node.api.contract_ids import resolve_contract_id
 from consentry.node.api.legacy_requests import find_revoked_generation
 from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
+from consentry.wire.api import Name, Page, ReinstateRequest, RevokeRequest
+from consentry.wire.consent import MEMBER_SCOPE_KINDS, Scope, ScopeKind
+from consentry.wire.views import Holding, RevocationPreview, RevocationStatus
 
 router = Router()
 

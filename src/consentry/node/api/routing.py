@@ -9,9 +9,9 @@ import msgspec
 from aiohttp import web
 
 from consentry.ledger.requests import RequestOutcome
-from consentry.model.api import PAGE_SIZE_MAX, Name, Page
 from consentry.model.errors import InvalidRequestError
 from consentry.model.identity import Role, User
+from consentry.wire.api import PAGE_SIZE_MAX, Name, Page
 
 if TYPE_CHECKING:
     from consentry.node.api.authenticator import Authenticator

@@ -2,15 +2,15 @@
 
 from typing import Any
 
-from consentry.model.api import Name, Page, WaitSeconds
-from consentry.model.contract import ContractDraft
-from consentry.model.drafts import draft_to_document
+from consentry.contracts.drafts import draft_to_document
+from consentry.contracts.repetition import DraftForm, create_form, restore_draft
 from consentry.model.encoding import compute_digest
-from consentry.model.repetition import DraftForm, create_form, restore_draft
-from consentry.model.storage import Catalog
-from consentry.model.views import Explanation, RunStatus
 from consentry.node.api.contract_ids import resolve_contract_id
 from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
+from consentry.wire.api import Name, Page, WaitSeconds
+from consentry.wire.contract import ContractDraft
+from consentry.wire.storage import Catalog
+from consentry.wire.views import Explanation, RunStatus
 
 router = Router()
 

@@ -6,9 +6,9 @@ from typing import TYPE_CHECKING
 from aiohttp import web
 from yarl import URL
 
-from consentry.model.api import SignInOptions
 from consentry.model.errors import AuthenticationError, NotFoundError
 from consentry.node.api.routing import Call, Router
+from consentry.wire.api import SignInOptions
 
 if TYPE_CHECKING:
     from consentry.node.authentication_oidc import OidcProvider

@@ -6,10 +6,7 @@ from collections.abc import AsyncIterator
 from aiohttp import web
 from msgspec.structs import replace
 
-from consentry.model.api import Name
-from consentry.model.errors import InvalidRequestError, UnavailableError
-from consentry.model.storage import TableInfo
-from consentry.model.tables import (
+from consentry.contracts.table_rules import (
     PARQUET_MEDIA_TYPE,
     PART_BYTES_MAX,
     ColumnRequest,
@@ -19,8 +16,11 @@ from consentry.model.tables import (
     TableChange,
     UploadedPart,
 )
+from consentry.model.errors import InvalidRequestError, UnavailableError
 from consentry.node.api.routing import Call, Router
 from consentry.node.purge_completion import complete_purge
+from consentry.wire.api import Name
+from consentry.wire.storage import TableInfo
 
 router = Router()
 

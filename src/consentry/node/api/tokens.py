@@ -1,12 +1,12 @@
 """Routes for API tokens and the caller's identity."""
 
-from consentry.model.api import IssuedToken, Page, TokenInfo, TokenRequest, UserInfo
+from consentry.contracts.validation import USER
 from consentry.model.durations import parse_duration
 from consentry.model.errors import InvalidRequestError
-from consentry.model.validation import USER
 from consentry.node.api.authenticator import get_bearer_token
 from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
 from consentry.node.authentication import TOKEN_VALID_SECONDS_MAX, get_token_id
+from consentry.wire.api import IssuedToken, Page, TokenInfo, TokenRequest, UserInfo
 
 router = Router()
 

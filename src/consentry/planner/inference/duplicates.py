@@ -4,8 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 
-from consentry.planner.decomposition import is_distinct_call
-from consentry.planner.expressions import (
+from consentry.ir.expressions import (
     Expression,
     UnsupportedError,
     get_column_indexes,
@@ -13,9 +12,8 @@ from consentry.planner.expressions import (
     shift_columns,
     substitute_columns,
 )
-from consentry.planner.lineage import Demand, trace_columns
-from consentry.planner.predicates import is_within
-from consentry.planner.relations import (
+from consentry.ir.predicates import is_within
+from consentry.ir.relations import (
     Aggregate,
     Domain,
     Filter,
@@ -27,6 +25,8 @@ from consentry.planner.relations import (
     SetOperation,
     list_relations,
 )
+from consentry.planner.analysis.decomposition import is_distinct_call
+from consentry.planner.analysis.lineage import Demand, trace_columns
 
 # Expressions over a relation of which only the set of distinct tuples affects the result. None if
 # the number of rows does too.

@@ -6,8 +6,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from consentry.model.errors import InvalidContractError
-from consentry.model.plan import (
+from consentry.ir.plan import (
     JOIN_KEY_COUNT_MAX,
     Column,
     ColumnUsage,
@@ -15,12 +14,13 @@ from consentry.model.plan import (
     Plan,
     format_filtered_sql,
 )
+from consentry.ir.relations import list_scans
+from consentry.model.errors import InvalidContractError
+from consentry.planner.analysis.lineage import OUTPUT, demand_columns, trace_columns
 from consentry.planner.fragments import format_at_owner
 from consentry.planner.inference.reads import FragmentReads, Key
 from consentry.planner.inference.traces import Trace, iter_traces
-from consentry.planner.lineage import OUTPUT, demand_columns, trace_columns
 from consentry.planner.relation_sql import ScanFormatter, format_relation
-from consentry.planner.relations import list_scans
 
 
 class KeyRoute(NamedTuple):

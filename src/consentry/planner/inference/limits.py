@@ -5,14 +5,14 @@ from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from typing import NamedTuple
 
-from consentry.planner.expressions import (
+from consentry.ir.expressions import (
     Expression,
     UnsupportedError,
     get_column_indexes,
     substitute_columns,
 )
-from consentry.planner.predicates import is_within
-from consentry.planner.relations import (
+from consentry.ir.predicates import is_within
+from consentry.ir.relations import (
     Join,
     Limit,
     Project,

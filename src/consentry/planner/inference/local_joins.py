@@ -8,8 +8,8 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from consentry.model.plan import Column, Fragment, KeyCheck, LocalJoin, Plan
-from consentry.planner.expressions import INTEGER_TYPES
+from consentry.ir.expressions import INTEGER_TYPES
+from consentry.ir.plan import Column, Fragment, KeyCheck, LocalJoin, Plan
 from consentry.planner.inference.key_flows import format_keys_sql
 from consentry.planner.inference.reads import FragmentReads, Key, Match
 

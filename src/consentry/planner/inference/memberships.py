@@ -4,15 +4,15 @@ from collections.abc import Iterator, Sequence
 from itertools import permutations
 from typing import NamedTuple
 
-from consentry.planner.expressions import (
+from consentry.ir.expressions import (
     Expression,
     UnsupportedError,
     is_comparison,
     shift_columns,
     substitute_columns,
 )
-from consentry.planner.predicates import is_exact_equality, is_within
-from consentry.planner.relations import (
+from consentry.ir.predicates import is_exact_equality, is_within
+from consentry.ir.relations import (
     OWNER_COLUMN,
     Aggregate,
     DistinctOn,

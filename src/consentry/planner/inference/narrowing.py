@@ -5,10 +5,9 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from consentry.model.plan import FilterTerm, Fragment, Plan, format_filtered_sql
-from consentry.planner.database import format_identifier
-from consentry.planner.expression_sql import format_expression, has_sql_form
-from consentry.planner.expressions import (
+from consentry.dialect.database import format_identifier
+from consentry.dialect.expression_sql import format_expression, has_sql_form
+from consentry.ir.expressions import (
     Expression,
     UnsupportedError,
     combine_predicates,
@@ -16,6 +15,11 @@ from consentry.planner.expressions import (
     has_exact_equality,
     split_terms,
 )
+from consentry.ir.plan import FilterTerm, Fragment, Plan, format_filtered_sql
+from consentry.ir.predicates import rejects_nulls
+from consentry.ir.relations import Relation, Scan
+from consentry.planner.analysis.lineage import Demand
+from consentry.planner.analysis.total_expressions import find_partial_operation
 from consentry.planner.fragments import format_at_owner
 from consentry.planner.inference.duplicates import find_observed_expressions, merge_observed
 from consentry.planner.inference.limits import LIMIT_SUM_TEMPLATE, RowLimit, find_row_limits
@@ -24,11 +28,7 @@ from consentry.planner.inference.reads import FragmentReads
 from consentry.planner.inference.restrictions import Predicates, merge_restrictions
 from consentry.planner.inference.row_order import find_ordered_relations
 from consentry.planner.inference.time_units import TimeUnit, find_time_units, require_units
-from consentry.planner.lineage import Demand
-from consentry.planner.partial_aggregation import CONTINUOUS_TYPES
-from consentry.planner.predicates import rejects_nulls
-from consentry.planner.relations import Relation, Scan
-from consentry.planner.total_expressions import find_partial_operation
+from consentry.planner.rewrites.partial_aggregation import CONTINUOUS_TYPES
 
 _TERM_COUNT_MAX = 16
 _DISTINCT_KEY_COUNT_MAX = 4

@@ -11,16 +11,19 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from consentry.planner.expression_sql import has_sql_form
-from consentry.planner.expressions import (
+from consentry.dialect.expression_sql import has_sql_form
+from consentry.ir.expressions import (
     Expression,
     create_generated,
     get_column_indexes,
     has_exact_equality,
     is_comparison,
 )
-from consentry.planner.predicates import strip_casts
-from consentry.planner.total_expressions import count_integer_digits, find_partial_operation
+from consentry.ir.predicates import strip_casts
+from consentry.planner.analysis.total_expressions import (
+    count_integer_digits,
+    find_partial_operation,
+)
 
 # For each comparison: whether its right operand is a lower bound of its left one, an upper, or both
 _DIRECTIONS = {"=": (True, False), ">": (True,), ">=": (True,), "<": (False,), "<=": (False,)}

@@ -4,21 +4,21 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
-from consentry.model.plan import JOIN_KEYS_RELATION, Column, Fragment, Plan
-from consentry.planner.expression_sql import format_expression, has_sql_form
-from consentry.planner.expressions import (
+from consentry.dialect.expression_sql import format_expression, has_sql_form
+from consentry.ir.expressions import (
     INTEGER_TYPES,
     Expression,
     create_generated,
     get_column_indexes,
     is_comparison,
 )
+from consentry.ir.plan import JOIN_KEYS_RELATION, Column, Fragment, Plan
+from consentry.ir.relations import Relation, Scan
+from consentry.planner.analysis.total_expressions import can_reveal_by_failure
 from consentry.planner.fragments import format_at_owner, format_stored_column
 from consentry.planner.inference.memberships import KeySource, is_membership, is_owner_column
 from consentry.planner.inference.restrictions import Restrictions
-from consentry.planner.partial_aggregation import find_key_column
-from consentry.planner.relations import Relation, Scan
-from consentry.planner.total_expressions import can_reveal_by_failure
+from consentry.planner.rewrites.partial_aggregation import find_key_column
 
 _KEY_TYPES = (*INTEGER_TYPES[:-2], "VARCHAR", "BLOB", "UUID", "DATE")
 _EQUALITY_WEIGHT = 3  # Of a filter that names values, against 1 for any other

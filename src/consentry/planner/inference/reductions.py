@@ -4,7 +4,9 @@ from collections.abc import Callable, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from consentry.model.plan import KeySuggestion, Plan, PlanRequest
+from consentry.ir.plan import KeySuggestion, Plan, PlanRequest
+from consentry.ir.relations import Relation, Scan, list_scans
+from consentry.planner.analysis.lineage import demand_columns
 from consentry.planner.inference.key_flows import add_key_flows, choose_routes, list_routes
 from consentry.planner.inference.local_joins import add_local_joins
 from consentry.planner.inference.narrowing import (
@@ -14,9 +16,7 @@ from consentry.planner.inference.narrowing import (
 )
 from consentry.planner.inference.reads import FragmentReads, names_values
 from consentry.planner.inference.segment_filters import add_segment_filters
-from consentry.planner.lineage import demand_columns
 from consentry.planner.relation_sql import ScanFormatter
-from consentry.planner.relations import Relation, Scan, list_scans
 
 
 def reduce_fragments(

@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from itertools import islice
 
-from consentry.planner.expressions import (
+from consentry.ir.expressions import (
     NOT_DISTINCT,
     Expression,
     UnsupportedError,
@@ -24,11 +24,8 @@ from consentry.planner.expressions import (
     substitute_columns,
     transform_expression,
 )
-from consentry.planner.inference.memberships import KeySources
-from consentry.planner.inference.ranges import derive_bounds, list_bounds
-from consentry.planner.predicates import derive_predicates, is_strict_cast, is_within, rejects_nulls
-from consentry.planner.pushdown import find_separable_columns
-from consentry.planner.relations import (
+from consentry.ir.predicates import derive_predicates, is_strict_cast, is_within, rejects_nulls
+from consentry.ir.relations import (
     Aggregate,
     DistinctOn,
     Domain,
@@ -44,6 +41,9 @@ from consentry.planner.relations import (
     Sort,
     list_relations,
 )
+from consentry.planner.inference.memberships import KeySources
+from consentry.planner.inference.ranges import derive_bounds, list_bounds
+from consentry.planner.rewrites.pushdown import find_separable_columns
 
 Predicates = list[Expression]
 

@@ -2,15 +2,13 @@
 
 from collections.abc import Sequence
 
-from consentry.planner.determinism import SELECTING_AGGREGATES
-from consentry.planner.expressions import (
+from consentry.ir.expressions import (
     CallClause,
     Expression,
     get_column_indexes,
     has_exact_equality,
 )
-from consentry.planner.lineage import SUMMARIZING_AGGREGATES
-from consentry.planner.relations import (
+from consentry.ir.relations import (
     Aggregate,
     Filter,
     Join,
@@ -20,6 +18,8 @@ from consentry.planner.relations import (
     Unnest,
     list_relations,
 )
+from consentry.planner.analysis.determinism import SELECTING_AGGREGATES
+from consentry.planner.analysis.lineage import SUMMARIZING_AGGREGATES
 
 _COMMUTATIVE_AGGREGATES = SUMMARIZING_AGGREGATES | {"bool_and", "bool_or", "bit_and", "bit_or"}
 

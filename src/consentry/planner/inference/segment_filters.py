@@ -2,11 +2,11 @@
 
 from msgspec.structs import replace
 
-from consentry.model.plan import Plan, SegmentFilter
-from consentry.planner.expressions import INTEGER_TYPES
+from consentry.ir.expressions import INTEGER_TYPES
+from consentry.ir.plan import Plan, SegmentFilter
+from consentry.ir.predicates import can_fail
 from consentry.planner.inference.key_flows import format_keys_sql
 from consentry.planner.inference.reads import FragmentReads
-from consentry.planner.predicates import can_fail
 
 _KEY_TYPES = (*INTEGER_TYPES[:-2], "VARCHAR", "UUID")
 

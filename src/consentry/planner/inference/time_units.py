@@ -5,10 +5,9 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from enum import IntEnum
 
-from consentry.planner.expressions import Expression, get_column_indexes, is_comparison
-from consentry.planner.lineage import demand_columns, trace_columns
-from consentry.planner.predicates import strip_casts
-from consentry.planner.relations import (
+from consentry.ir.expressions import Expression, get_column_indexes, is_comparison
+from consentry.ir.predicates import strip_casts
+from consentry.ir.relations import (
     Aggregate,
     Filter,
     Join,
@@ -20,6 +19,7 @@ from consentry.planner.relations import (
     Window,
     list_relations,
 )
+from consentry.planner.analysis.lineage import demand_columns, trace_columns
 
 
 class TimeUnit(IntEnum):

@@ -7,16 +7,10 @@ the rows so far lead to. Once the frontier has no new key, every row that matter
 from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
-from consentry.model.plan import Fragment
-from consentry.planner.determinism import find_nondeterministic_relations
-from consentry.planner.expression_sql import has_sql_form
-from consentry.planner.expressions import Expression, combine_predicates, get_column_indexes
-from consentry.planner.inference.memberships import KeySource, trace_values
-from consentry.planner.inference.narrowing import find_evaluable_part
-from consentry.planner.inference.ranges import ignore_failed_bounds
-from consentry.planner.inference.reads import FragmentReads, Key, guard_key, names_values
-from consentry.planner.relation_sql import can_format_relation, list_limited_recursions
-from consentry.planner.relations import (
+from consentry.dialect.expression_sql import has_sql_form
+from consentry.ir.expressions import Expression, combine_predicates, get_column_indexes
+from consentry.ir.plan import Fragment
+from consentry.ir.relations import (
     Aggregate,
     Filter,
     Join,
@@ -30,7 +24,13 @@ from consentry.planner.relations import (
     list_relations,
     list_scans,
 )
-from consentry.planner.stages.recursions import has_bounded_counter
+from consentry.planner.analysis.determinism import find_nondeterministic_relations
+from consentry.planner.distribution.recursions import has_bounded_counter
+from consentry.planner.inference.memberships import KeySource, trace_values
+from consentry.planner.inference.narrowing import find_evaluable_part
+from consentry.planner.inference.ranges import ignore_failed_bounds
+from consentry.planner.inference.reads import FragmentReads, Key, guard_key, names_values
+from consentry.planner.relation_sql import can_format_relation, list_limited_recursions
 
 
 class Trace(NamedTuple):

@@ -18,9 +18,9 @@ from weakref import WeakKeyDictionary
 from consentry.engine.workspace import AttemptWorkspace
 from consentry.escrow.attempts import Execution
 from consentry.escrow.executions import Executions
-from consentry.escrow.objects import SavedStep
-from consentry.escrow.saved_steps import SavedSteps
-from consentry.escrow.step_pieces import FetchStepPieces
+from consentry.escrow.store.objects import SavedStep
+from consentry.escrow.store.saved_steps import SavedSteps
+from consentry.escrow.store.step_pieces import FetchStepPieces
 from consentry.model.encoding import decode
 from consentry.owner import fragments
 from consentry.transport.network import TlsTransport

@@ -72,7 +72,7 @@ def _install_hooks():
 
 
 def _report_contract_waits():
-    from consentry.consent.reviews import Reviews
+    from consentry.consent.approval.reviews import Reviews
 
     wait_for_contract = Reviews._wait_for_contract
 
@@ -91,7 +91,7 @@ async def _wait_at_breakpoint(name):
 
 
 def _add_submission_breakpoints():
-    from consentry.ledger.paxos import Proposer
+    from consentry.ledger.replication.paxos import Proposer
     from consentry.runs.open_runs import RUN_GROUP
     from consentry.runs.submissions import Submissions
 

@@ -1,0 +1,1 @@
+"""Checks of Arrow and Parquet data. The node process must not import this package."""

@@ -1,0 +1,1 @@
+"""Decides contracts, by policy or by officers."""

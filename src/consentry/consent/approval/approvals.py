@@ -1,0 +1,328 @@
+"""Answers a requester's proposal: checks the contract, decides it, and pins the run."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable
+from contextlib import asynccontextmanager
+
+from msgspec.structs import replace
+
+from consentry.consent.approval.decisions import (
+    Decisions,
+    get_decision_prefix,
+)
+from consentry.consent.approval.schemas import (
+    check_catalog_is_current,
+    check_columns,
+    has_changed_columns,
+)
+from consentry.consent.contracts import Contracts, SignedContract
+from consentry.consent.messages import (
+    ApprovalReply,
+    DecisionPreview,
+    PermitGrant,
+    PreviewDecision,
+    ProposeAttempt,
+    RequestApproval,
+    WithdrawReview,
+)
+from consentry.consent.permits.issuer import Permits, PermitWrite
+from consentry.consent.refusals import check_expiry
+from consentry.consent.resources import Resources
+from consentry.ledger.interface import Record
+from consentry.model.encoding import decode
+from consentry.model.errors import (
+    ConflictError,
+    PermissionDeniedError,
+    RefusalReason,
+    RefusedError,
+    UnavailableError,
+)
+from consentry.protocol.approving import (
+    check_approved,
+    check_unrevoked,
+    create_revoked_error,
+    get_guard_keys,
+)
+from consentry.runtime.cpu import CpuMeter
+from consentry.runtime.pacing import Pacer
+from consentry.transport.interface import Peer
+from consentry.wire.consent import Approval, Attempt
+from consentry.wire.contract import Contract
+from consentry.wire.records import (
+    DecisionRecord,
+    ReviewRecord,
+    SlotRecord,
+    get_slot_key,
+    get_slot_prefix,
+)
+from consentry.wire.runs import get_requester
+from consentry.wire.signing import Signed
+from consentry.wire.storage import TableInfo
+from consentry.wire.views import ExpectedDecision
+
+REVIEW_GROUP = "review"
+# In progress at once. Each waits for several ledger rounds, which a burst should share.
+_PROPOSALS_PER_MEMBER_MAX = 64
+# A `created_at` that is further ahead would extend the limit on `valid_for`.
+_CLOCK_SKEW_SECONDS_MAX = 3600.0
+
+
+def get_review_prefix(contract_id: str) -> str:
+    """Return the prefix of the contract's reviews. The id of the waiting run follows it."""
+    return f"review/{contract_id}/"
+
+
+def _create_approval(
+    entry: SignedContract, slot: int, pin: SlotRecord, decision: DecisionRecord
+) -> Approval:
+    return Approval(
+        entry.contract_id, pin.run_id, slot, pin.snapshots, decision.escrows, decision.retention
+    )
+
+
+class Approvals:
+    def __init__(
+        self, resources: Resources, contracts: Contracts, decisions: Decisions, permits: Permits
+    ) -> None:
+        self._resources = resources
+        self._contracts = contracts
+        self._decisions = decisions
+        self._permits = permits
+        self._member_slots: defaultdict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(_PROPOSALS_PER_MEMBER_MAX)
+        )
+        self._pacer = Pacer()
+        self._cpu_meter = CpuMeter(resources.environment.get_cpu_time)
+
+    def start(self) -> None:
+        self._resources.transport.register(RequestApproval, self._handle_proposal)
+        self._resources.transport.register(ProposeAttempt, self._handle_attempt)
+        self._resources.transport.register(PreviewDecision, self._handle_preview)
+        self._resources.transport.register(WithdrawReview, self._handle_withdrawal)
+
+    @asynccontextmanager
+    async def _admit_proposal(self, requester: str) -> AsyncIterator[None]:
+        """A flood from one member waits here, before any work is done for it."""
+        async with self._member_slots[requester]:
+            await self._pacer.wait_for_turn(requester)
+            yield
+
+    async def _handle_proposal(self, peer: Peer, request: RequestApproval) -> ApprovalReply:
+        async with self._admit_proposal(peer.member):
+            entry = await self._accept_contract(request.contract, peer.member)
+            if request.slot is None and peer.member != self._resources.member:
+                raise PermissionDeniedError("only the requester's member allocates a run's slot")
+            approval = await self._approve_run(entry, request)
+        return self._create_reply(approval)
+
+    async def _handle_attempt(self, peer: Peer, request: ProposeAttempt) -> PermitGrant:
+        attempt, signed = request.attempt, request.contract
+        self._check_delegation(request)
+        writes: list[PermitWrite] = []
+
+        def start_permit_write(proposal: DecisionRecord, pin: SlotRecord) -> None:
+            # The record authorizes nothing, and `grant_permit` checks the chosen decision and pin.
+            if attempt.escrow in proposal.escrows:
+                snapshot_ids = pin.snapshots.values()
+                writes.append(self._permits.start_write(entry, attempt, proposal, snapshot_ids))
+
+        async with self._admit_proposal(signed.member):
+            entry = await self._accept_contract(signed, signed.member)
+            self._permits.check_attempt(peer, attempt, entry.contract)
+            proposal = RequestApproval(signed, attempt.run_id, attempt.slot)
+            approval = self._find_approval(entry, attempt) or await self._approve_run(
+                entry, proposal, start_permit_write
+            )
+        grant = await self._permits.grant_permit(peer, request, *writes)
+        return replace(grant, approval=self._create_reply(approval))
+
+    def _check_delegation(self, request: ProposeAttempt) -> None:
+        """Require the requester's approval of this run, without which an escrow could use slots."""
+        attempt, signed = request.attempt, request.requester_approval
+        approval = self._resources.signer.verify(signed, Approval)
+        if not (
+            signed.member == request.contract.member
+            and approval.contract_id == attempt.contract_id == request.contract.digest
+            and (approval.run_id, approval.slot) == (attempt.run_id, attempt.slot)
+            and attempt.escrow in approval.escrows
+            and attempt.kind == "execution"
+        ):
+            raise PermissionDeniedError("the requester has not approved the run of this attempt")
+
+    def _find_approval(self, entry: SignedContract, attempt: Attempt) -> Approval | None:
+        """Return an approval that the local replica holds. Only a permit shows that it is valid."""
+        ledger = self._resources.ledger
+        pin_record = ledger.get_local(get_slot_key(entry.contract_id, attempt.slot))
+        record = pin_record and ledger.get_last_local(get_decision_prefix(entry.contract_id))
+        if pin_record is None or record is None:
+            return None
+        pin, decision = decode(pin_record.value, SlotRecord), decode(record.value, DecisionRecord)
+        return _create_approval(entry, attempt.slot, pin, decision)
+
+    def _create_reply(self, approval: Approval | None) -> ApprovalReply:
+        return ApprovalReply(
+            None if approval is None else self._resources.signer.sign(approval),
+            self._resources.environment.node.index,
+            self._cpu_meter.is_busy(asyncio.get_running_loop().time()),
+        )
+
+    async def _approve_run(
+        self,
+        entry: SignedContract,
+        request: RequestApproval,
+        start_permit_write: Callable[[DecisionRecord, SlotRecord], None] | None = None,
+    ) -> Approval | None:
+        """Return None while an officer has to decide.
+
+        `start_permit_write` is called in time to share a sync with a rule's approval.
+        """
+        resources, member = self._resources, self._resources.member
+        tables_future = resources.tasks.start(self._list_tables(entry.contract))
+        assessment = await self._decisions.assess_contract(entry)
+        tables = await tables_future
+
+        decision = assessment.decision
+        if decision is None:
+            await self._contracts.plans.check_new_contract(entry.contract_id, entry.contract)
+        if decision is None and tables:
+            check_columns(self._resources.member, entry.contract, tables)
+            await check_catalog_is_current(resources, entry.contract, tables)
+        if decision is not None:
+            check_approved(member, decision)
+            stored = await resources.ledger.read(get_guard_keys(decision))
+            check_unrevoked(member, decision, list(stored))
+            # An officer's decision pins nothing. Later runs keep the columns of the first.
+            if has_changed_columns(member, entry.contract, tables) and not (
+                await resources.ledger.read_last([get_slot_prefix(entry.contract_id)])
+            ):
+                check_columns(member, entry.contract, tables)
+                await check_catalog_is_current(resources, entry.contract, tables)
+            policy_version = assessment.proposal.policy_version
+            decision = await self._decisions.preview_approval(entry, decision, policy_version)
+        elif assessment.revoked_scope is not None:
+            raise create_revoked_error(member, assessment.revoked_scope)
+        elif assessment.evaluation.action == "review":
+            if start_permit_write is not None:  # Only the driver can withdraw a review again.
+                raise ConflictError(f"an officer of {member} has to decide the contract")
+            check_columns(self._resources.member, entry.contract, tables)
+            await self._request_review(entry, request.run_id, assessment.evaluation.message)
+            return None
+        else:
+            records, appends = self._propose_decision(entry, request, assessment.proposal, tables)
+            resources.charge_records([entry.contract.requester], [*records, *appends])
+            if start_permit_write is not None and assessment.proposal.is_approved:
+                pin = self._create_pin(entry.contract, request.run_id, tables)
+                start_permit_write(assessment.proposal, pin)
+            chosen = await resources.ledger.decide(records, appends)
+            decision = decode(chosen[0].value, DecisionRecord)
+            check_approved(member, decision)
+            self._contracts.cache_contract(entry)
+        slot, pin = await self._pin_run(entry, request, tables)
+        return _create_approval(entry, slot, pin, decision)
+
+    async def _handle_preview(self, peer: Peer, request: PreviewDecision) -> DecisionPreview:
+        member = self._resources.member
+        entry = await self._accept_contract(request.contract, peer.member)
+        assessment = await self._decisions.assess_contract(entry)
+        if assessment.revoked_scope is not None:
+            raise create_revoked_error(member, assessment.revoked_scope)
+        evaluation = assessment.evaluation
+        decision = ExpectedDecision(member, evaluation.action, evaluation.message)
+        if evaluation.action != "approve":
+            return DecisionPreview(decision)
+        pin = self._create_pin(entry.contract, "", await self._list_tables(entry.contract))
+        return DecisionPreview(decision, pin.snapshots)
+
+    async def _accept_contract(self, signed: Signed, sender: str) -> SignedContract:
+        resources = self._resources
+        entry = self._contracts.verify_contract(signed, sender)
+        contract = entry.contract
+        if resources.member not in contract.approvers:
+            raise PermissionDeniedError(f"{resources.member} is not an approver of the contract")
+        check_expiry(resources.environment, contract.expires_at)
+        if contract.created_at > resources.environment.get_time() + _CLOCK_SKEW_SECONDS_MAX:
+            raise UnavailableError(  # Retryable, because either member's time may be wrong.
+                f"the contract's created_at is in the future of the clock of {resources.member}"
+            )
+        await resources.hold.check_contract(sender, contract)
+        await self._contracts.plans.get_plan(entry.contract_id, contract)
+        return entry
+
+    async def _list_tables(self, contract: Contract) -> dict[str, TableInfo]:
+        if self._resources.member not in contract.owners:
+            return {}
+        return await self._resources.tables.list_tables()
+
+    def _create_pin(
+        self, contract: Contract, run_id: str, tables: dict[str, TableInfo]
+    ) -> SlotRecord:
+        check_columns(self._resources.member, contract, tables)
+        pinned = [tables[name] for name in contract.get_tables(self._resources.member)]
+        return SlotRecord(
+            run_id,
+            {table.name: table.snapshot_id for table in pinned},
+        )
+
+    async def _request_review(self, entry: SignedContract, run_id: str, message: str) -> None:
+        resources = self._resources
+        key = get_review_prefix(entry.contract_id) + run_id
+        if resources.ledger.get_local(key) is None:
+            review = ReviewRecord(message, entry.contract.expires_at)
+            records = [
+                self._contracts.create_record(entry),
+                resources.create_record(key, review, group=REVIEW_GROUP),
+            ]
+            resources.charge_records([entry.contract.requester], records)
+            await resources.ledger.append(records)
+
+    async def _handle_withdrawal(self, peer: Peer, request: WithdrawReview) -> None:
+        resources = self._resources
+        if peer.member != get_requester(request.run_id):
+            raise PermissionDeniedError(f"{peer.member} is not the requester of the run")
+        # The closure may precede the review, whose proposal can still be in flight.
+        closure = resources.create_closure(get_review_prefix(request.contract_id) + request.run_id)
+        resources.charge_records([peer.member], [closure])
+        await resources.ledger.append([closure], is_urgent=False)
+
+    def _propose_decision(
+        self,
+        entry: SignedContract,
+        request: RequestApproval,
+        proposal: DecisionRecord,
+        tables: dict[str, TableInfo],
+    ) -> tuple[list[Record], list[Record]]:
+        """Return the arguments of the `decide` that records a rule's decision."""
+        resources = self._resources
+        record, appends = self._decisions.create_records(entry, proposal)
+        appends.append(self._contracts.create_record(entry))
+        proposals = [record]
+        if proposal.is_approved and not request.slot:
+            # Sharing the round with the decision lets `_pin_run` find slot 0 already chosen.
+            pin = self._create_pin(entry.contract, request.run_id, tables)
+            proposals.append(resources.create_record(get_slot_key(entry.contract_id, 0), pin))
+        return proposals, appends
+
+    async def _pin_run(
+        self, entry: SignedContract, request: RequestApproval, tables: dict[str, TableInfo]
+    ) -> tuple[int, SlotRecord]:
+        """Return the run's slot and snapshots. Every driver probes slots in the same order."""
+        resources, contract = self._resources, entry.contract
+        slots = range(contract.max_runs)
+        for slot in slots if request.slot is None else slots[request.slot : request.slot + 1]:
+            key = get_slot_key(entry.contract_id, slot)
+            record: Record | None = resources.ledger.get_local(key)
+            if record is None:
+                pin = self._create_pin(contract, request.run_id, tables)
+                record = resources.create_record(key, pin)
+                resources.charge_records([contract.requester], [record])
+                (record,) = await resources.ledger.decide([record])
+            pin = decode(record.value, SlotRecord)
+            if pin.run_id == request.run_id:
+                return slot, pin
+        raise RefusedError(
+            RefusalReason.RUN_LIMIT_REACHED,
+            resources.member,
+            f"the contract allows {contract.max_runs} run(s), and all are used. "
+            "Submit a new contract, with a higher max_runs if necessary.",
+        )

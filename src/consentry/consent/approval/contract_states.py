@@ -1,0 +1,120 @@
+"""Derives the state of a contract at this member from its decisions, reviews and scopes."""
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from consentry.consent.approval.approvals import REVIEW_GROUP, get_review_prefix
+from consentry.consent.approval.decisions import Assessment, Decisions, get_decision_prefix
+from consentry.consent.approval.validity import Validity
+from consentry.consent.contracts import SignedContract
+from consentry.consent.resources import Resources
+from consentry.consent.scopes import SCOPE_PREFIX
+from consentry.ledger.interface import CLOSED_PREFIX, Record, VoidEvent
+from consentry.model.encoding import decode
+from consentry.protocol.approving import get_guard_keys
+from consentry.wire.records import (
+    DecisionRecord,
+    ReviewRecord,
+    ScopeGeneration,
+    ScopeRecord,
+    get_sequence_key,
+)
+from consentry.wire.views import ContractState
+
+
+class ContractStatus(Struct, frozen=True):
+    state: ContractState
+    message: str = ""
+    decision: DecisionRecord | None = None  # The latest one
+    decided_by: tuple[str, ...] = ()  # The authors of the first decision
+    revoked_by: str | None = None
+    scopes: tuple[ScopeGeneration, ...] = ()  # Without a decision: those of an approval made now
+
+
+_WITHDRAWN = ContractStatus(
+    "withdrawn", "its run was cancelled or refused before a decision of this member"
+)
+
+
+class ContractStates:
+    def __init__(self, resources: Resources, decisions: Decisions, validity: Validity) -> None:
+        self._resources = resources
+        self._decisions = decisions
+        self._validity = validity
+
+    async def get_status(self, entry: SignedContract) -> ContractStatus:
+        resources = self._resources
+        if resources.member not in entry.contract.approvers:
+            return ContractStatus("hosted")
+        prefixes = [get_decision_prefix(entry.contract_id), get_review_prefix(entry.contract_id)]
+        # The node that decided may not have sent its record yet.
+        await resources.ledger.complete_decisions(prefixes[0])
+        decision, review = map((await resources.ledger.read_last(prefixes)).get, prefixes)
+        if decision is None:
+            assessment = await self._decisions.assess_contract(entry, is_by_officer=True)
+            status = await self._describe_undecided(entry, assessment, review)
+            status = replace(status, scopes=assessment.proposal.scopes)
+        else:
+            status = await self._describe_decided(entry, decision)
+        is_expired = resources.environment.get_time() >= entry.contract.expires_at
+        if is_expired and status.state not in ("rejected", "revoked"):
+            return replace(status, state="expired")
+        return status
+
+    async def _describe_undecided(
+        self, entry: SignedContract, assessment: Assessment, review: Record | None
+    ) -> ContractStatus:
+        ledger = self._resources.ledger
+        for item in assessment.proposal.scopes:
+            if item.scope == assessment.revoked_scope and (
+                revocation := await self._resources.find_record(item.revocation_key)
+            ):
+                return _add_revocation(ContractStatus("pending"), revocation)
+        hold = self._resources.hold
+        if hold.has_voided(entry.contract):
+            await hold.refresh()  # The contract may name a hold that the local replica lacks.
+            if hold.has_voided(entry.contract):
+                return ContractStatus("revoked", "a restore voided each earlier contract")
+        prefix = get_review_prefix(entry.contract_id)
+        if review is None:
+            closures = await ledger.read_last(
+                [f"{CLOSED_PREFIX}{prefix}{entry.contract.requester}."]
+            )
+            return _WITHDRAWN if closures else ContractStatus("pending")
+        if ledger.get_local(CLOSED_PREFIX + review.key) is not None:
+            reviews = ledger.list_open_local(REVIEW_GROUP)
+            if not any(record.key.startswith(prefix) for record in reviews):
+                return _WITHDRAWN
+        return ContractStatus("pending", decode(review.value, ReviewRecord).message)
+
+    async def _describe_decided(self, entry: SignedContract, record: Record) -> ContractStatus:
+        first_key = get_sequence_key(get_decision_prefix(entry.contract_id), 0)
+        first_record = await self._resources.find_record(first_key) or record
+        first, decision = (decode(item.value, DecisionRecord) for item in (first_record, record))
+        authors = first.officers or (f"rule:{first.rule}" if first.rule else "policy",)
+        status = ContractStatus("approved", decision.message, decision, authors)
+        if not first.is_approved:
+            return replace(status, state="rejected")
+        if not decision.is_approved:
+            return replace(status, state="revoked", revoked_by="policy")
+        if revocations := await self._resources.ledger.read(get_guard_keys(decision)):
+            return _add_revocation(status, min(revocations.values(), key=lambda item: item.time))
+        renewal = await self._validity.apply_current_policy(entry.contract_id, decision)
+        if not renewal.is_approved:
+            return replace(status, state="suspended", message=renewal.message)
+        return status
+
+
+def _add_revocation(status: ContractStatus, record: Record) -> ContractStatus:
+    """`record` is the revocation of a scope, a forced recovery, or a rollback."""
+    if not record.value:
+        return replace(status, state="revoked", message="a rollback ended each approval")
+    event: ScopeRecord | VoidEvent
+    if record.key.startswith(SCOPE_PREFIX):
+        event = decode(record.value, ScopeRecord)
+        scope = event.target.scope
+        cause = "this contract was revoked" if scope.kind == "contract" else f"{scope} was revoked"
+    else:
+        event, cause = decode(record.value, VoidEvent), "a forced recovery ended each approval"
+    message = f"{cause}: {event.reason}" if event.reason else cause
+    return replace(status, state="revoked", message=message, revoked_by=event.user)

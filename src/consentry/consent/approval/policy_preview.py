@@ -1,0 +1,117 @@
+"""What a policy would do to the waiting and the approved contracts, before it is applied."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import AsyncIterator
+
+from consentry.consent.approval.decisions import Decisions, get_decision_prefix
+from consentry.consent.approval.policies import Policies
+from consentry.consent.approval.validity import (
+    Validity,
+    find_local_decision,
+    is_in_force,
+    read_decisions,
+)
+from consentry.consent.contracts import Contracts
+from consentry.consent.invalidation.coverage import Coverage
+from consentry.consent.permits.open_permits import PERMIT_GROUP
+from consentry.consent.resources import Resources
+from consentry.model.encoding import decode
+from consentry.model.identity import User
+from consentry.policy.document import Policy
+from consentry.wire.api import AffectedContract, AffectedContracts, PolicyPreview
+from consentry.wire.records import (
+    AUDIT_TOPIC,
+    COVERAGE_TOPIC,
+    CoverageRecord,
+    DecisionRecord,
+    PermitRecord,
+)
+
+_LISTED_CONTRACT_COUNT_MAX = 100
+
+
+class PolicyPreviews:
+    def __init__(
+        self,
+        resources: Resources,
+        contracts: Contracts,
+        policies: Policies,
+        decisions: Decisions,
+        coverage: Coverage,
+        validity: Validity,
+    ) -> None:
+        self._resources = resources
+        self._contracts = contracts
+        self._policies = policies
+        self._decisions = decisions
+        self._coverage = coverage
+        self._validity = validity
+
+    async def preview_policy(self, user: User, policy: Policy) -> PolicyPreview:
+        """Raises what applying `policy` would raise for its names and postconditions."""
+        await self._policies.check_policy(policy)
+        current = await self._policies.get_policy()
+        loosenings, first_officer = await self._policies.find_proposer(user, policy, current)
+        effects: defaultdict[str, list[AffectedContract]] = defaultdict(list)
+        async for entry in self._coverage.iter_pending():
+            evaluation = await self._decisions.evaluate_rules(entry.contract, policy)
+            effects[evaluation.action].append(
+                AffectedContract(entry.contract_id, entry.contract.title, evaluation.message)
+            )
+        async for contract_id, approval in self._iter_approvals():
+            contract = (await self._contracts.get_contract(contract_id)).contract
+            renewal = await self._validity.preview_renewal(contract, approval, policy)
+            present = await self._validity.apply_current_policy(contract_id, approval, current)
+            if not present.is_approved:
+                if renewal.is_approved:
+                    message = "its suspension would end"
+                    effects["approve"].append(
+                        AffectedContract(contract_id, contract.title, message)
+                    )
+            elif not renewal.is_approved:
+                effects["end"].append(
+                    AffectedContract(contract_id, contract.title, renewal.message)
+                )
+            elif escrows := await self._list_dropped_escrows(contract_id, present, renewal):
+                message = f"its results at {', '.join(escrows)} would no longer be delivered"
+                effects["end"].append(AffectedContract(contract_id, contract.title, message))
+        approved, rejected, ended = (
+            AffectedContracts(len(items), tuple(items[:_LISTED_CONTRACT_COUNT_MAX]))
+            for items in (effects["approve"], effects["reject"], effects["end"])
+        )
+        is_proposal = bool(loosenings) and first_officer is None
+        return PolicyPreview(current.version, approved, rejected, ended, is_proposal)
+
+    async def _list_dropped_escrows(
+        self, contract_id: str, approval: DecisionRecord, renewal: DecisionRecord
+    ) -> list[str]:
+        """Return the escrows that `renewal` omits, and that have had a permit of the contract."""
+        if not (dropped := set(approval.escrows) - set(renewal.escrows)):
+            return []
+        used = {
+            decode(record.value, PermitRecord).attempt.escrow
+            async for page in self._resources.iter_pages(AUDIT_TOPIC, subject=contract_id)
+            for record in page
+            if record.group == PERMIT_GROUP
+        }
+        return sorted(dropped & used)
+
+    async def _iter_approvals(self) -> AsyncIterator[tuple[str, DecisionRecord]]:
+        """Yield each contract id whose approval is unexpired and not withdrawn."""
+        resources, ledger = self._resources, self._resources.ledger
+        seen_ids = set()
+        cursor = (resources.environment.get_time(), "")
+        async for page in resources.iter_pages(COVERAGE_TOPIC, cursor=cursor):
+            for record in page:
+                contract_id = decode(record.value, CoverageRecord).contract_id
+                if contract_id in seen_ids:
+                    continue
+                seen_ids.add(contract_id)
+                if (decision := find_local_decision(ledger, contract_id)) is None:
+                    # The node that decided may not have sent its record yet.
+                    await ledger.complete_decisions(get_decision_prefix(contract_id))
+                    decision = (await read_decisions(ledger, [contract_id])).get(contract_id)
+                if decision is not None and is_in_force(ledger, decision):
+                    yield contract_id, decision
+                await asyncio.sleep(0)  # Local reads do not yield to the event loop

@@ -1,0 +1,426 @@
+"""Officers' review of contracts."""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from functools import partial
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from consentry.consent.approval.approvals import REVIEW_GROUP, get_review_prefix
+from consentry.consent.approval.contract_states import ContractStates
+from consentry.consent.approval.decisions import Decisions
+from consentry.consent.approval.endorsements import (
+    get_endorsement_key,
+    list_endorsements,
+    list_endorsers,
+    read_escrow_generations,
+)
+from consentry.consent.approval.validity import Validity
+from consentry.consent.contracts import Contracts, SignedContract, get_contract_key
+from consentry.consent.notifications import notify_requester
+from consentry.consent.refusals import check_expiry
+from consentry.consent.resources import Resources
+from consentry.contracts.description import describe_flows, describe_terms, summarize_contract
+from consentry.contracts.hashes import get_function_hash, get_template_hash
+from consentry.ledger.intents import Write
+from consentry.ledger.interface import Record
+from consentry.ledger.requests import UNRECORDED, RequestOutcome
+from consentry.model.encoding import decode
+from consentry.model.errors import (
+    ConflictError,
+    ConsentryError,
+    ErrorInfo,
+    InvalidContractError,
+    NotFoundError,
+    PermissionDeniedError,
+    RefusalReason,
+    RefusedError,
+    UnavailableError,
+)
+from consentry.model.identity import User
+from consentry.policy.evaluation import find_unevaluated_condition
+from consentry.protocol.approving import (
+    check_approved,
+    check_unrevoked,
+    create_revoked_error,
+    get_guard_keys,
+)
+from consentry.runtime.tasks import gather_or_cancel
+from consentry.wire.contract import Conditions, Contract, is_recipient
+from consentry.wire.records import (
+    AUDIT_TOPIC,
+    CONTRACT_TOPIC,
+    DecisionRecord,
+    EndorsementRecord,
+    ReviewRecord,
+    ScopeGeneration,
+    get_void_endorsement_key,
+)
+from consentry.wire.views import ContractInfo
+
+_SWEEP_INTERVAL_SECONDS = 600.0
+_ARRIVAL_DELAYS_SECONDS = (0.05, 0.1, 0.25, 0.5, 1.0, 1.0)
+
+Cursor = tuple[float, str]
+
+
+class CheckResult(Struct, frozen=True):
+    """The result of the checks that a request to approve or reject has passed."""
+
+    decision: DecisionRecord  # The recorded decision if `is_recorded`, else the proposed one
+    is_recorded: bool = False
+    required_officers: int = 1
+    untrusted_scopes: tuple[ScopeGeneration, ...] = ()  # See `EndorsementRecord`
+
+
+async def check_conditions(resources: Resources, contract: Contract, added: Conditions) -> None:
+    """Raise `InvalidContractError` unless the expressions in `added` are valid for `contract`."""
+    tables = [schema.table for schema in contract.computation.tables]
+    await resources.engine.check_preconditions(added.pre, tables)
+    if added.post:
+        columns = None if contract.function else contract.plan.queries[0].columns
+        await resources.engine.check_postconditions(added.post, columns)
+
+
+def _has_conditions(decision: DecisionRecord, conditions: Conditions) -> bool:
+    return decision.conditions.merge(conditions) == decision.conditions
+
+
+@contextmanager
+def _retry_if_not_found() -> Iterator[None]:
+    """The node that checked a request may hold the only copy of its contract so far."""
+    try:
+        yield
+    except NotFoundError as error:
+        raise UnavailableError(str(error)) from None
+
+
+class Reviews:
+    def __init__(
+        self, resources: Resources, contracts: Contracts, decisions: Decisions, validity: Validity
+    ) -> None:
+        self._resources = resources
+        self._contracts = contracts
+        self._decisions = decisions
+        self._states = ContractStates(resources, decisions, validity)
+
+    def start(self) -> None:
+        self._resources.tasks.start_periodic(_SWEEP_INTERVAL_SECONDS, self._close_expired_reviews)
+
+    async def list_pending(
+        self, user: User, cursor: Cursor | None = None, limit: int = 100
+    ) -> list[ContractInfo]:
+        """Return the contracts that wait for an officer, oldest first."""
+        user.require_role("officer", "auditor")
+        ledger = self._resources.ledger
+        times: dict[str, float] = {}
+        for record in await ledger.list_open(REVIEW_GROUP):
+            contract_id = record.key.split("/")[1]
+            times[contract_id] = min(record.time, times.get(contract_id, record.time))
+        positions = sorted((time, contract_id) for contract_id, time in times.items())
+        positions = [position for position in positions if cursor is None or position > cursor]
+        pending: list[ContractInfo] = []
+        for start in range(0, len(positions), limit):
+            page = positions[start : start + limit]
+            infos = await gather_or_cancel(self._describe(contract_id) for _, contract_id in page)
+            pending += [
+                replace(info, received_at=time)
+                for (time, _), info in zip(page, infos, strict=True)
+                if info.state == "pending"
+            ]
+            if len(pending) >= limit:
+                break
+        return pending[:limit]
+
+    async def list_contracts(
+        self, user: User, cursor: Cursor | None = None, limit: int = 100
+    ) -> list[ContractInfo]:
+        """Return the contracts that were proposed to this member, newest first."""
+        user.require_role("officer", "auditor")
+        records: list[Record] = []
+        position = cursor and (cursor[0], get_contract_key(cursor[1]))
+        while missing_count := limit - len(records):
+            page = await self._resources.ledger.list_records(
+                CONTRACT_TOPIC, cursor=position, limit=missing_count, is_descending=True
+            )
+            discarded_keys = await self._contracts.select_discarded(page)
+            records += (record for record in page if record.key not in discarded_keys)
+            if len(page) < missing_count:
+                break
+            position = page[-1].time, page[-1].key
+        return await gather_or_cancel(
+            self._describe_entry(self._contracts.decode_record(record), record.time)
+            for record in records
+        )
+
+    async def get_contract(self, user: User, contract_id: str) -> ContractInfo:
+        user.require_role("analyst", "officer", "auditor")
+        info = await self._describe(contract_id)
+        name = f"{self._resources.member}/{user.name}"
+        if name != info.requester and not is_recipient(name, info.contract.recipients):
+            user.require_role("officer", "auditor")
+        return info
+
+    async def approve(
+        self,
+        user: User,
+        contract_id: str,
+        conditions: Conditions | None = None,
+        outcome: RequestOutcome = UNRECORDED,
+    ) -> ContractInfo:
+        user.require_role("officer")
+        resources = self._resources
+        conditions = conditions or Conditions()
+        check_result = await outcome.decide_checks(
+            partial(self._check_approval, user, contract_id, conditions), CheckResult
+        )
+        with _retry_if_not_found():
+            entry = await self._contracts.get_contract(contract_id)
+            decision = check_result.decision
+            scopes, untrusted_scopes = decision.scopes, check_result.untrusted_scopes
+            own_endorsement = EndorsementRecord(
+                user.name, conditions, scopes, decision.policy_version, untrusted_scopes
+            )
+            if check_result.is_recorded:
+                if user.name not in decision.officers:
+                    # Only for the audit trail: the closure keeps it out of renewals.
+                    key = get_endorsement_key(contract_id, user.name, conditions)
+                    closure = resources.create_closure(key)
+                    await self._endorse(contract_id, key, own_endorsement, outcome, closure)
+                return await self._describe(contract_id)
+            key = get_endorsement_key(contract_id, user.name, (scopes, untrusted_scopes))
+            await self._endorse(contract_id, key, own_endorsement, outcome)
+            endorsements = await list_endorsements(resources, contract_id, scopes)
+            officers = await list_endorsers(resources, entry.contract, endorsements, scopes)
+            proposal = None
+            if len(officers) >= check_result.required_officers:
+                for endorsement in endorsements:
+                    added = endorsement.conditions.cover_all_tables(entry.contract.computation)
+                    decision = replace(decision, conditions=decision.conditions.merge(added))
+                proposal = replace(decision, officers=officers, message="")
+            elif conditions != Conditions():
+                proposal = await self._find_rule_approval(entry)
+            proposal = await outcome.decide_value("proposal", proposal, DecisionRecord | None)
+            if proposal is None:
+                return await self._describe(contract_id)
+            decision = await self._decide(entry, proposal, outcome)
+            if decision.is_approved and not _has_conditions(decision, conditions):
+                decision = await self._withdraw_endorsement(entry, key)
+            refusal = None
+            try:
+                # If this request made the decision, a release may have preceded a revocation.
+                await self._check_decision(
+                    contract_id, decision, conditions, may_be_revoked=user.name in decision.officers
+                )
+            except (ConflictError, RefusedError) as error:
+                refusal = error.to_info()
+            if refusal := await outcome.decide_value("refusal", refusal, ErrorInfo | None):
+                chosen_error = ConsentryError.from_info(refusal)
+                marker = resources.create_record(get_void_endorsement_key(key), str(chosen_error))
+                await resources.ledger.append([marker])
+                raise chosen_error
+            return await self._describe(contract_id)
+
+    async def reject(
+        self, user: User, contract_id: str, reason: str, outcome: RequestOutcome = UNRECORDED
+    ) -> ContractInfo:
+        user.require_role("officer")
+        check_result = await outcome.decide_checks(
+            partial(self._check_rejection, user, contract_id, reason), CheckResult
+        )
+        with _retry_if_not_found():
+            entry = await self._contracts.get_contract(contract_id)
+            if (await self._decide(entry, check_result.decision, outcome)).is_approved:
+                raise ConflictError(
+                    f"contract {contract_id} is already approved; "
+                    "revoke it to withdraw the approval"
+                )
+            return await self._describe(contract_id)
+
+    async def _check_approval(
+        self, user: User, contract_id: str, conditions: Conditions
+    ) -> CheckResult:
+        resources, member = self._resources, self._resources.member
+        entry = await self._get_reviewable_contract(contract_id)
+        contract = entry.contract
+        if (contract.requester, contract.requester_user) == (member, user.name):
+            raise PermissionDeniedError("nobody approves their own proposal; ask another officer")
+        check_expiry(resources.environment, contract.expires_at)
+        await resources.hold.check_contract(contract.requester, contract)
+        await check_conditions(resources, contract, conditions)
+        if message := find_unevaluated_condition(contract, member, conditions):
+            raise InvalidContractError(message)
+        # First, so that a revocation that follows the assessment also follows these generations.
+        generations = await read_escrow_generations(resources, contract)
+        assessment = await self._decisions.assess_contract(entry, is_by_officer=True)
+        if assessment.decision is not None:
+            await self._check_decision(contract_id, assessment.decision, conditions)
+            return CheckResult(assessment.decision, is_recorded=True)
+        if assessment.revoked_scope is not None:
+            raise create_revoked_error(member, assessment.revoked_scope)
+        check_approved(member, assessment.proposal)
+        await self._contracts.plans.check_new_contract(entry.contract_id, contract)
+        scopes = {item.scope for item in assessment.proposal.scopes}
+        return CheckResult(
+            assessment.proposal,
+            required_officers=assessment.policy.required_officers,
+            untrusted_scopes=tuple(item for item in generations if item.scope not in scopes),
+        )
+
+    async def _check_decision(
+        self,
+        contract_id: str,
+        decision: DecisionRecord,
+        conditions: Conditions,
+        *,
+        may_be_revoked: bool = False,
+    ) -> None:
+        """Refuse an officer's approval with `conditions`, unless `decision` agrees with it."""
+        if not decision.is_approved:
+            raise ConflictError(f"contract {contract_id} is already rejected: {decision.message}")
+        if not may_be_revoked:
+            stored = await self._resources.ledger.read(get_guard_keys(decision))
+            check_unrevoked(self._resources.member, decision, list(stored))
+        if not _has_conditions(decision, conditions):
+            raise ConflictError(
+                f"contract {contract_id} is already approved without these conditions; "
+                "revoke it to withdraw that approval"
+            )
+
+    async def _find_rule_approval(self, entry: SignedContract) -> DecisionRecord | None:
+        """A node that has not read the latest endorsement may be recording the same approval."""
+        assessment = await self._decisions.assess_contract(entry)
+        is_approved = assessment.proposal.is_approved and assessment.revoked_scope is None
+        return assessment.proposal if is_approved else None
+
+    async def _check_rejection(self, user: User, contract_id: str, reason: str) -> CheckResult:
+        entry = await self._get_reviewable_contract(contract_id)
+        assessment = await self._decisions.assess_contract(entry, is_by_officer=True)
+        return CheckResult(
+            DecisionRecord(
+                is_approved=False,
+                policy_version=assessment.proposal.policy_version,
+                officers=(user.name,),
+                message=reason or "an officer rejected it",
+                reason=RefusalReason.REJECTED,
+            )
+        )
+
+    async def _get_reviewable_contract(self, contract_id: str) -> SignedContract:
+        entry = await self._wait_for_contract(contract_id)
+        if (member := self._resources.member) not in entry.contract.approvers:
+            raise PermissionDeniedError(
+                f"{member} only hosts contract {contract_id} and is not one of its approvers"
+            )
+        return entry
+
+    async def _wait_for_contract(self, contract_id: str) -> SignedContract:
+        """`submit` returns the id of a contract before its proposal reaches the approvers."""
+        for delay_seconds in _ARRIVAL_DELAYS_SECONDS:
+            with suppress(NotFoundError):
+                return await self._contracts.get_contract(contract_id)
+            await asyncio.sleep(delay_seconds)
+        try:
+            return await self._contracts.get_contract(contract_id)
+        except NotFoundError as error:
+            raise NotFoundError(
+                f"{error}; a contract is sent only after its requester's member approves it"
+            ) from None
+
+    async def _endorse(
+        self,
+        contract_id: str,
+        key: str,
+        endorsement: EndorsementRecord,
+        outcome: RequestOutcome,
+        *appends: Record,
+    ) -> None:
+        resources = self._resources
+        proposal = resources.create_record(key, endorsement, topic=AUDIT_TOPIC, subject=contract_id)
+        await outcome.authorize_write(Write((proposal,), appends))
+        chosen = await resources.ledger.decide([proposal], appends)
+        await resources.ledger.append(chosen)
+        recorded = decode(chosen[0].value, EndorsementRecord).conditions
+        if recorded.merge(endorsement.conditions) != recorded:
+            raise ConflictError(
+                f"{endorsement.user} has already approved contract {contract_id} "
+                "without these conditions"
+            )
+
+    async def _withdraw_endorsement(self, entry: SignedContract, key: str) -> DecisionRecord:
+        """Keep `key` out of later renewals. Return the latest decision, which may include it."""
+        await self._resources.ledger.append([self._resources.create_closure(key)])
+        return await self._decisions.settle_renewals(entry)
+
+    async def _decide(
+        self, entry: SignedContract, proposal: DecisionRecord, outcome: RequestOutcome
+    ) -> DecisionRecord:
+        resources = self._resources
+        record, index_records = self._decisions.create_records(entry, proposal)
+        # The officer's node may have the only copy of the contract, from an append that failed.
+        await resources.ledger.append([self._contracts.create_record(entry)])
+        await outcome.authorize_write(Write((record,), tuple(index_records)))
+        (chosen,) = await resources.ledger.decide([record], index_records)
+        # Reviews for other runs of the contract are no longer listed, and close when it expires.
+        reviews = await resources.ledger.read_last([get_review_prefix(entry.contract_id)])
+        closures = [resources.create_closure(review.key) for review in reviews.values()]
+        await resources.ledger.append([chosen, *closures])
+        notify_requester(resources, entry.contract.requester, [entry.contract_id])
+        return decode(chosen.value, DecisionRecord)
+
+    async def _describe(self, contract_id: str) -> ContractInfo:
+        entry = await self._contracts.get_contract(contract_id)
+        record = await self._resources.find_record(get_contract_key(contract_id))
+        if record is None:
+            raise NotFoundError(f"contract {contract_id!r} is not stored yet; try again")
+        return await self._describe_entry(entry, record.time)
+
+    async def _describe_entry(self, entry: SignedContract, received_at: float) -> ContractInfo:
+        contract_id, contract = entry.contract_id, entry.contract
+        status = await self._states.get_status(entry)
+        decided_by = status.decided_by
+        conditions = status.decision.conditions if status.decision else Conditions()
+        if status.decision is None:
+            endorsements = await list_endorsements(self._resources, contract_id, status.scopes)
+            decided_by = await list_endorsers(
+                self._resources, contract, endorsements, status.scopes
+            )
+            for endorsement in endorsements:
+                conditions = conditions.merge(endorsement.conditions)
+        terms = status.decision.retention if status.decision else ()
+        if status.state == "pending":
+            terms = await self._decisions.preview_retention(entry)
+        return ContractInfo(
+            contract_id=contract_id,
+            title=contract.title,
+            purpose=contract.purpose,
+            requester=f"{contract.requester}/{contract.requester_user}",
+            received_at=received_at,
+            state=status.state,
+            decided_by=decided_by,
+            revoked_by=status.revoked_by,
+            message=status.message,
+            conditions=conditions,
+            flows=describe_flows(contract),
+            summary=(
+                *summarize_contract(contract),
+                *describe_terms(contract, self._resources.member, terms),
+            ),
+            template_hash=get_template_hash(contract),
+            function_hash=get_function_hash(contract),
+            contract=contract,
+        )
+
+    async def _close_expired_reviews(self) -> None:
+        resources = self._resources
+        closures: list[Record] = [
+            resources.create_closure(record.key)
+            for record in resources.ledger.list_open_local(REVIEW_GROUP)
+            if await resources.confirmed_time.has_passed(
+                decode(record.value, ReviewRecord).expires_at
+            )
+        ]
+        if closures:
+            await resources.ledger.append(closures, is_urgent=False)

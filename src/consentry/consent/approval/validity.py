@@ -1,0 +1,206 @@
+"""Whether this member's approvals still hold, for statuses and previews.
+
+Nothing here records a decision or authorizes a release: only a permit does.
+"""
+
+import asyncio
+from collections.abc import Iterable
+from itertools import chain
+from typing import Annotated
+
+from msgspec import Meta, Struct
+from msgspec.structs import replace
+
+from consentry.consent.approval.decisions import (
+    Decisions,
+    get_decision_prefix,
+    get_origin_key,
+    is_evaluated,
+)
+from consentry.consent.approval.policies import Policies, PolicyVersion
+from consentry.consent.contracts import Contracts
+from consentry.consent.resources import Resources
+from consentry.consent.rollback.hold import create_void_error
+from consentry.consent.scopes import get_generation
+from consentry.ledger.interface import Ledger
+from consentry.model.encoding import decode
+from consentry.model.errors import ErrorInfo, NotFoundError, RefusalReason, RefusedError
+from consentry.policy.document import Policy
+from consentry.policy.evaluation import Evaluation, evaluate_review
+from consentry.protocol.approving import (
+    check_approved,
+    check_unexpired,
+    check_unrevoked,
+    get_guard_keys,
+    renew_approval,
+)
+from consentry.protocol.issuing import check_escrow
+from consentry.transport.interface import Peer, Request
+from consentry.wire.api import PAGE_SIZE_MAX
+from consentry.wire.consent import Scope
+from consentry.wire.contract import Conditions, Contract
+from consentry.wire.records import DecisionRecord, get_scope_prefix
+
+
+class DeliveryPreview(Struct, frozen=True):
+    """An approver's answer if it were asked for a delivery permit now."""
+
+    refusal: ErrorInfo | None = None
+    conditions: Conditions = Conditions()  # The output conditions of that permit
+    is_provisional: bool = False  # The refusal is a renewal that is not recorded yet
+
+
+class PreviewDeliveries(Request[dict[int, DeliveryPreview]], frozen=True):
+    """Gateway to approver. The reply is by index in `results`, and may omit a result."""
+
+    tag = "PreviewDeliveries"
+    # The contract id, the origin ids and the escrow of each result
+    results: Annotated[tuple[tuple[str, tuple[str, ...], str], ...], Meta(max_length=PAGE_SIZE_MAX)]
+
+
+def find_local_decision(ledger: Ledger, contract_id: str) -> DecisionRecord | None:
+    record = ledger.get_last_local(get_decision_prefix(contract_id))
+    return None if record is None else decode(record.value, DecisionRecord)
+
+
+async def read_decisions(ledger: Ledger, contract_ids: Iterable[str]) -> dict[str, DecisionRecord]:
+    """Return a majority's latest decisions. The local replica may lag, or fail to store them."""
+    records = await ledger.read_last(list(map(get_decision_prefix, contract_ids)))
+    return {item.key.split("/")[1]: decode(item.value, DecisionRecord) for item in records.values()}
+
+
+def is_in_force(ledger: Ledger, decision: DecisionRecord, ignored_key: str = "") -> bool:
+    """Return whether `decision` is an approval that no local record but `ignored_key` withdraws."""
+    keys = (key for key in get_guard_keys(decision) if key != ignored_key)
+    return decision.is_approved and not any(map(ledger.get_local, keys))
+
+
+async def is_void(resources: Resources, contracts: Contracts, contract_id: str) -> bool:
+    """Return whether a contract that once had a permit of this member precedes its latest hold."""
+    hold = resources.hold
+    await hold.refresh()
+    try:
+        contract = (await contracts.get_contract(contract_id)).contract
+    except NotFoundError:
+        return hold.epoch > 0
+    return hold.has_voided(contract)
+
+
+class Validity:
+    def __init__(
+        self, resources: Resources, contracts: Contracts, policies: Policies, decisions: Decisions
+    ) -> None:
+        self._resources = resources
+        self._contracts = contracts
+        self._policies = policies
+        self._decisions = decisions
+
+    def start(self) -> None:
+        self._resources.transport.register(PreviewDeliveries, self._handle_request)
+
+    async def preview_renewal(
+        self, contract: Contract, approval: DecisionRecord, policy: Policy
+    ) -> DecisionRecord:
+        """Return the decision that would follow `approval` at its next use under `policy`."""
+        member = self._resources.member
+        if len(approval.officers) >= policy.required_officers:
+            evaluation = evaluate_review(contract, member, policy)
+        else:
+            evaluation = await self._decisions.evaluate_rules(contract, policy)
+        proposal = DecisionRecord(
+            is_approved=evaluation.action == "approve",
+            policy_version=approval.policy_version,
+            message=evaluation.message,
+            reason=evaluation.reason,
+            conditions=evaluation.conditions,
+            escrows=evaluation.escrows,
+        )
+        return renew_approval(
+            member, approval, proposal, self._find_revoked_rule(approval, evaluation)
+        )
+
+    def _find_revoked_rule(self, approval: DecisionRecord, evaluation: Evaluation) -> Scope | None:
+        """Return the rule that a renewal would add to `approval`, if that rule is revoked."""
+        scope = Scope("rule", evaluation.rule or "")
+        if evaluation.action != "approve" or any(item.scope == scope for item in approval.scopes):
+            return None
+        record = self._resources.ledger.get_last_local(get_scope_prefix(scope))
+        return scope if get_generation(scope, record)[1] else None
+
+    async def apply_current_policy(
+        self, contract_id: str, approval: DecisionRecord, current: PolicyVersion | None = None
+    ) -> DecisionRecord:
+        """Like `preview_renewal` under `current`, unless `approval` was decided under it."""
+        current = current or await self._policies.get_policy()
+        if is_evaluated(approval, current.version):
+            return approval
+        entry = await self._contracts.get_contract(contract_id)
+        contract, tables = entry.contract, entry.contract.get_tables(self._resources.member)
+        is_unexpired = contract.expires_at > self._resources.environment.get_time()
+        if (
+            is_unexpired
+            and not is_evaluated(approval, 0)
+            and any(map(current.policy.has_column_limits, tables))
+        ):
+            contract = await self._contracts.plans.add_current_uses(contract_id, contract)
+        return await self.preview_renewal(contract, approval, current.policy)
+
+    async def _handle_request(
+        self, peer: Peer, request: PreviewDeliveries
+    ) -> dict[int, DeliveryPreview]:
+        resources, member = self._resources, self._resources.member
+        lineages = await self._read_lineages(request)
+        keys = {
+            key: None
+            for lineage in lineages
+            for decision in lineage.values()
+            for key in get_guard_keys(decision)
+        }
+        stored_keys = list(await resources.ledger.read(list(keys)))
+        current = await self._policies.get_policy()
+        previews = {}
+        for index, lineage in enumerate(lineages):
+            result_contract_id, _, escrow = request.results[index]
+            if result_contract_id not in lineage:
+                if await is_void(resources, self._contracts, result_contract_id):
+                    previews[index] = DeliveryPreview(create_void_error(member).to_info())
+                continue
+            contract = (await self._contracts.get_contract(result_contract_id)).contract
+            if peer.member not in (contract.requester, *contract.recipient_members):
+                continue
+            conditions, is_provisional, is_revoked = Conditions(), False, False
+            try:
+                for contract_id, decision in lineage.items():
+                    check_approved(member, decision)
+                    check_unrevoked(member, decision, stored_keys)
+                    renewal = await self.apply_current_policy(contract_id, decision, current)
+                    is_provisional = not renewal.is_approved
+                    check_approved(member, renewal)
+                    check_escrow(member, renewal, escrow)
+                    conditions = conditions.merge(replace(renewal.conditions, pre=()))
+            except RefusedError as error:
+                is_revoked = error.reason is RefusalReason.REVOKED and not is_provisional
+                previews[index] = DeliveryPreview(error.to_info(), is_provisional=is_provisional)
+            else:
+                previews[index] = DeliveryPreview(conditions=conditions)
+            try:
+                check_unexpired(member, resources.environment.get_time(), contract.expires_at)
+            except RefusedError as error:
+                if not is_revoked:  # Only a final revocation takes precedence over the expiry.
+                    previews[index] = DeliveryPreview(error.to_info())
+            await asyncio.sleep(0)  # Local reads do not yield to the event loop
+        return previews
+
+    async def _read_lineages(self, request: PreviewDeliveries) -> list[dict[str, DecisionRecord]]:
+        """Return, for each result, the decisions on its contract and its origins."""
+        ledger = self._resources.ledger
+        keys = [get_origin_key(item) for _, origin_ids, _ in request.results for item in origin_ids]
+        origins = await ledger.read(list(dict.fromkeys(keys)))
+        lineages = []
+        for contract_id, origin_ids, _ in request.results:
+            # The node that decided may not have sent its record yet.
+            await ledger.complete_decisions(get_decision_prefix(contract_id))
+            records = filter(None, map(origins.get, map(get_origin_key, origin_ids)))
+            lineages.append([contract_id, *(decode(record.value, str) for record in records)])
+        decisions = await read_decisions(ledger, dict.fromkeys(chain.from_iterable(lineages)))
+        return [{key: decisions[key] for key in ids if key in decisions} for ids in lineages]

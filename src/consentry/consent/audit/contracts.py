@@ -1,0 +1,62 @@
+"""Adds to audit records what their contracts say, and who approved them."""
+
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from consentry.consent.approval.decisions import get_decision_prefix
+from consentry.consent.contracts import get_contract_key
+from consentry.ir.plan import Parameter
+from consentry.ledger.interface import Record
+from consentry.model.encoding import decode
+from consentry.wire.records import DecisionRecord, get_sequence_key
+from consentry.wire.signing import Signed
+from consentry.wire.views import AuditedContract, AuditRecord
+
+# Keeps a ledger reply that consists of large contracts within the frame limit.
+CONTRACTS_PER_READ = 8
+
+
+class _ContractHeader(Struct, frozen=True):
+    """Decoding only these fields skips the flows, which are most of a contract."""
+
+    title: str
+    purpose: str
+    requester: str
+    requester_user: str
+    recipients: tuple[str, ...]
+    parameters: tuple[Parameter, ...] = ()
+
+
+async def add_contracts(
+    items: Sequence[AuditRecord],
+    read_records: Callable[[Iterable[str]], Awaitable[dict[str, Record]]],
+) -> list[AuditRecord]:
+    contract_ids = list(dict.fromkeys(item.contract_id for item in items if item.contract_id))
+    decision_keys = {item: get_sequence_key(get_decision_prefix(item), 0) for item in contract_ids}
+    decisions = await read_records(decision_keys.values())
+    contracts: dict[str | None, AuditedContract] = {}
+    for start in range(0, len(contract_ids), CONTRACTS_PER_READ):
+        group = contract_ids[start : start + CONTRACTS_PER_READ]
+        records = await read_records(map(get_contract_key, group))
+        for contract_id in group:
+            if (record := records.get(get_contract_key(contract_id))) is not None:
+                decision = decisions.get(decision_keys[contract_id])
+                contracts[contract_id] = _describe_contract(record, decision)
+    return [replace(item, contract=contracts.get(item.contract_id)) for item in items]
+
+
+def _describe_contract(record: Record, decision_record: Record | None) -> AuditedContract:
+    header = decode(decode(record.value, Signed).payload, _ContractHeader)
+    approved_by: tuple[str, ...] = ()
+    if decision_record and (decision := decode(decision_record.value, DecisionRecord)).is_approved:
+        approved_by = decision.officers or (f"rule:{decision.rule}",)
+    return AuditedContract(
+        header.title,
+        header.purpose,
+        f"{header.requester}/{header.requester_user}",
+        header.recipients,
+        {parameter.name: parameter.value for parameter in header.parameters},
+        approved_by,
+    )

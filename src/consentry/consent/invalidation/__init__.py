@@ -1,0 +1,1 @@
+"""Revocations, removals and purges, and the deletion of derived data."""

@@ -1,0 +1,205 @@
+"""What a revocation scope matches, so that a misspelled one is not acknowledged."""
+
+import asyncio
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+
+from consentry.consent.approval.approvals import REVIEW_GROUP
+from consentry.consent.approval.decisions import get_decision_prefix
+from consentry.consent.approval.policies import Policies
+from consentry.consent.approval.validity import find_local_decision, is_in_force, read_decisions
+from consentry.consent.contracts import Contracts, SignedContract
+from consentry.consent.invalidation.holdings import list_covered_contracts
+from consentry.consent.resources import Resources
+from consentry.consent.scopes import get_generation, list_scopes
+from consentry.model.conversion import suggest_name
+from consentry.model.encoding import decode
+from consentry.model.errors import InvalidRequestError, NotFoundError
+from consentry.policy.document import Policy
+from consentry.policy.evaluation import evaluate_limits
+from consentry.policy.expressions import list_string_literals
+from consentry.protocol.approving import get_guard_keys, is_covered
+from consentry.runtime.tasks import wait_for_first
+from consentry.wire.consent import MEMBER_SCOPE_KINDS, Scope
+from consentry.wire.records import (
+    COVERAGE_TOPIC,
+    CoverageRecord,
+    ScopeGeneration,
+    get_scope_prefix,
+)
+from consentry.wire.views import RevocationPreview
+
+_LISTED_CONTRACT_COUNT_MAX = 100
+# How long the report may delay an acknowledgment, if it reads one page of approvals or several
+_REPORT_TIMEOUT_SECONDS = 1.0
+_LONG_REPORT_TIMEOUT_SECONDS = 0.05
+# `submit` returns before the proposal reaches the approvers. The sum is below the time after which
+# a client repeats an unrecorded revocation at another node.
+_ARRIVAL_DELAYS_SECONDS = (0.05, 0.1, 0.25, 0.6)
+
+
+class Coverage:
+    def __init__(self, resources: Resources, contracts: Contracts, policies: Policies) -> None:
+        self._resources = resources
+        self._contracts = contracts
+        self._policies = policies
+
+    async def check_scope(self, scope: Scope, *, is_in_advance: bool) -> None:
+        """Raise `NotFoundError` if `scope` matches nothing, unless `is_in_advance` is set."""
+        member = self._resources.member
+        if scope == Scope("counterparty", member):
+            raise InvalidRequestError(f"{member} is not a counterparty of itself")
+        if is_in_advance or await self._is_known(scope):
+            return
+        if scope.kind in ("contract", "purpose"):
+            for delay_seconds in _ARRIVAL_DELAYS_SECONDS:
+                await asyncio.sleep(delay_seconds)
+                if await self._is_known(scope):
+                    return
+        names = await self._list_declared_names(scope)
+        hint = f" ({suggest_name(scope.name, names)})" if names else ""
+        raise NotFoundError(
+            f"{scope} matches no contract, rule or template of {member}{hint}; nothing was "
+            "revoked. To block its future use, revoke it in advance (in_advance, --in-advance)"
+        )
+
+    async def describe_coverage(
+        self,
+        target: ScopeGeneration,
+        open_permit_count: int = 0,
+        on_page: Callable[[], object] = bool,
+    ) -> RevocationPreview:
+        """Return the approved and the pending contracts that a revocation of `target` ends."""
+        covered = await list_covered_contracts(self._resources, target, on_page)
+        pending = [entry async for entry in self.iter_pending(target.scope)]
+        approved = [item for item in covered if await self._is_ended_by(item.contract_id, target)]
+        limit = _LISTED_CONTRACT_COUNT_MAX
+        return RevocationPreview(
+            len(approved),
+            tuple((item.contract_id, item.title) for item in approved[:limit]),
+            open_permit_count,
+            len(pending),
+            tuple((entry.contract_id, entry.contract.title) for entry in pending[:limit]),
+        )
+
+    async def _is_ended_by(self, contract_id: str, target: ScopeGeneration) -> bool:
+        """A coverage record may belong to a proposal that was not chosen."""
+        ledger = self._resources.ledger
+        decision = find_local_decision(ledger, contract_id)
+        if decision is None or not is_covered(decision.scopes, target):
+            decision = (await read_decisions(ledger, [contract_id])).get(contract_id)
+            keys = get_guard_keys(decision) if decision else []
+            if set(await ledger.read(keys)) - {target.revocation_key}:
+                return False
+        return decision is None or (
+            is_covered(decision.scopes, target)
+            and is_in_force(ledger, decision, ignored_key=target.revocation_key)
+        )
+
+    async def _is_known(self, scope: Scope) -> bool:
+        resources = self._resources
+        if scope.name in _list_policy_names(self._policies.get_known_policy().policy, scope):
+            return True
+        if scope.kind == "contract" and await self._is_approver(scope.name):
+            return True
+        if scope.name in await self._list_declared_names(scope):
+            return True
+        prefix = get_scope_prefix(scope)
+        record = (await resources.ledger.read_last([prefix])).get(prefix)
+        if get_generation(scope, record)[1]:  # A repeated request continues the wait
+            return True
+        if scope.kind == "contract":
+            return False
+        if scope.kind == "retention":  # Escrows may still hold the cells of a dropped table.
+            scope = Scope("table", scope.name)
+        cursor = (resources.environment.get_time(), "")
+        async for page in resources.iter_pages(COVERAGE_TOPIC, cursor=cursor):
+            approvals = (decode(record.value, CoverageRecord) for record in page)
+            if any(item.scope.fold_case() == scope for a in approvals for item in a.scopes):
+                return True
+        return await anext(self.iter_pending(scope), None) is not None
+
+    async def _is_approver(self, contract_id: str) -> bool:
+        """A member that only hosts a contract issues no permit that a revocation could stop."""
+        try:
+            entry = await self._contracts.get_contract(contract_id)
+        except NotFoundError:
+            return False
+        return self._resources.member in entry.contract.approvers
+
+    async def _list_declared_names(self, scope: Scope) -> Collection[str]:
+        """Return the names of the kind of `scope` in the roster, the catalog or the policy."""
+        if scope.kind == "contract":
+            return ()
+        if scope.kind in MEMBER_SCOPE_KINDS:
+            return [member.name for member in self._resources.environment.roster]
+        if scope.kind in ("table", "retention"):
+            return await self._resources.tables.list_tables()
+        return _list_policy_names((await self._policies.get_policy()).policy, scope)
+
+    async def iter_pending(self, scope: Scope | None = None) -> AsyncIterator[SignedContract]:
+        """Yield the contracts in `scope`, or in any, that an officer can still decide."""
+        resources, policy = self._resources, self._policies.get_known_policy().policy
+        reviews = await resources.ledger.list_open(REVIEW_GROUP)
+        for contract_id in dict.fromkeys(record.key.split("/")[1] for record in reviews):
+            if scope is not None and scope.kind == "contract" and scope.name != contract_id:
+                continue
+            if resources.ledger.get_last_local(get_decision_prefix(contract_id)) is not None:
+                continue
+            entry = await self._contracts.get_contract(contract_id)
+            contract = entry.contract
+            evaluation = evaluate_limits(contract, resources.member, policy)
+            scopes = list_scopes(contract_id, contract, resources.member, evaluation)
+            if (
+                scope in (None, *scopes)
+                and contract.expires_at > resources.environment.get_time()
+                and not any(self._is_revoked(item) for item in scopes if item != scope)
+            ):
+                yield entry
+            await asyncio.sleep(0)  # Local reads do not yield to the event loop
+
+    def _is_revoked(self, scope: Scope) -> bool:
+        record = self._resources.ledger.get_last_local(get_scope_prefix(scope))
+        return get_generation(scope, record)[1]
+
+
+class CoverageReport:
+    """Describes what a revocation covers, while its permits are being closed."""
+
+    def __init__(self, resources: Resources, coverage: Coverage, target: ScopeGeneration) -> None:
+        self._page_count = 0
+        self._is_long = asyncio.Event()
+
+        async def describe_coverage() -> RevocationPreview:
+            with resources.ledger.expedite_operations():
+                return await coverage.describe_coverage(target, on_page=self._count_page)
+
+        self._task = resources.tasks.start(describe_coverage())
+
+    def _count_page(self) -> None:
+        self._page_count += 1
+        if self._page_count > 1:
+            self._is_long.set()
+
+    async def wait_for_result(self) -> RevocationPreview | None:
+        """Return None instead of delaying the acknowledgment by a scan of many approvals."""
+        task = self._task
+        await asyncio.wait([task], timeout=_LONG_REPORT_TIMEOUT_SECONDS)
+        if not task.done():
+            completion = asyncio.wait([task], timeout=_REPORT_TIMEOUT_SECONDS)
+            waits: list[Awaitable[object]] = [completion, self._is_long.wait()]
+            await wait_for_first(waits)
+        return None if task.cancel() or task.exception() is not None else task.result()
+
+
+def _list_policy_names(policy: Policy, scope: Scope) -> list[str]:
+    if scope.kind == "rule":
+        return [entry.name for entry in policy.entries]
+    if scope.kind != "purpose":
+        return []
+    expressions = (entry.when or "" for entry in policy.entries)
+    return [
+        Scope("purpose", literal).fold_case().name
+        for expression in expressions
+        if "purpose" in expression
+        for literal in list_string_literals(expression)
+    ]

@@ -1,0 +1,114 @@
+"""Completes a purge: stops the attempts on its snapshots, then has escrows delete their copies.
+
+No new run can use a saved step of these snapshots, so safety does not wait for that deletion.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Sequence
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from consentry.consent.invalidation.holdings import list_escrows_for_deletion
+from consentry.consent.invalidation.purges import Purges
+from consentry.consent.invalidation.retained_inputs import RetentionTerms
+from consentry.consent.messages import DeleteSavedSteps, ListHoldings
+from consentry.consent.resources import Resources
+from consentry.contracts.table_rules import TableChange
+from consentry.model.encoding import compute_digest, decode
+from consentry.model.errors import ConsentryError, UnavailableError
+from consentry.runtime.tasks import gather_or_cancel
+from consentry.transport.hedging import call_member
+from consentry.wire.api import PAGE_SIZE_MAX
+from consentry.wire.views import Holding
+
+_PENDING_GROUP = "pending_erasure"
+_PAGE_COUNT_MAX = 1000
+_CELL_DELETION_TIMEOUT_SECONDS = 5.0
+_SWEEP_INTERVAL_SECONDS = 60.0
+# A holder that was fenced while it did not answer may still save a step during this time.
+_REPETITION_PERIOD_SECONDS = 3600.0
+
+
+class _EscrowOutcome(Struct, frozen=True):
+    deleted_step_count: int
+    results: list[Holding]
+
+
+class Erasures:
+    def __init__(self, resources: Resources, terms: RetentionTerms, purges: Purges) -> None:
+        self._purges = purges
+        self._resources = resources
+        self._terms = terms
+
+    def start(self) -> None:
+        # The nodes repeat at different rates, so that one usually suffices.
+        interval_seconds = (1 + self._resources.environment.node.index) * _SWEEP_INTERVAL_SECONDS
+        self._resources.tasks.start_periodic(interval_seconds, self._repeat_deletions)
+
+    async def complete_purge(self, change: TableChange, snapshot_ids: Sequence[str]) -> TableChange:
+        """Return `change` with what the escrows hold of the purged `snapshot_ids`."""
+        if not snapshot_ids:
+            return change
+        resources = self._resources
+        request = DeleteSavedSteps(change.table.name, tuple(snapshot_ids))
+        key = f"{_PENDING_GROUP}/{change.table.snapshot_id}/{compute_digest(snapshot_ids)[:16]}"
+        await resources.ledger.append([resources.create_record(key, request, group=_PENDING_GROUP)])
+        waiting_for = await self._purges.stop_executions(snapshot_ids)
+        escrows = await list_escrows_for_deletion(resources)
+        replies = await gather_or_cancel(self._ask_escrow(escrow, request) for escrow in escrows)
+        outcomes = [reply for reply in replies if reply is not None]
+        return replace(
+            change,
+            waiting_for=waiting_for,
+            deleted_step_count=sum(outcome.deleted_step_count for outcome in outcomes),
+            stored_results=tuple(result for outcome in outcomes for result in outcome.results),
+            pending_escrows=tuple(
+                e for e, reply in zip(escrows, replies, strict=True) if not reply
+            ),
+        )
+
+    async def _ask_escrow(self, escrow: str, request: DeleteSavedSteps) -> _EscrowOutcome | None:
+        """Return None if the escrow does not answer."""
+        transport = self._resources.transport
+        results: list[Holding] = []
+        with contextlib.suppress(ConsentryError):
+            step_count = await self._delete_copies(escrow, request)
+            cursor, now = None, self._resources.environment.get_time()
+            for _ in range(_PAGE_COUNT_MAX):
+                listing = ListHoldings(cursor, PAGE_SIZE_MAX, request.snapshot_ids, now)
+                page = await call_member(transport, escrow, listing)
+                results += (holding for holding in page if holding.kind == "result")
+                if len(page) < PAGE_SIZE_MAX:
+                    return _EscrowOutcome(step_count, results)
+                cursor = page[-1].position
+        return None
+
+    async def _delete_copies(self, escrow: str, request: DeleteSavedSteps) -> int:
+        """Return the number of deleted steps."""
+        step_count = await call_member(self._resources.transport, escrow, request)
+        # The deletion of cells continues until it has its receipts.
+        deletion = self._resources.tasks.start(
+            self._terms.delete_erased_cells(escrow, request.table)
+        )
+        await asyncio.wait([deletion], timeout=_CELL_DELETION_TIMEOUT_SECONDS)
+        if not deletion.done():
+            raise UnavailableError(f"{escrow} has not deleted the retained cells yet")
+        deletion.result()
+        return step_count
+
+    async def _repeat_deletions(self) -> None:
+        resources = self._resources
+        for record in resources.ledger.list_open_local(_PENDING_GROUP):
+            request = decode(record.value, DeleteSavedSteps)
+            is_final = resources.environment.get_time() - record.time > _REPETITION_PERIOD_SECONDS
+            is_final &= not await self._purges.stop_executions(request.snapshot_ids)
+            for escrow in await list_escrows_for_deletion(resources):
+                is_deleted = False
+                with contextlib.suppress(ConsentryError):
+                    await self._delete_copies(escrow, request)
+                    is_deleted = True
+                is_final &= is_deleted
+            if is_final:
+                resources.ledger.publish([resources.create_closure(record.key)])

@@ -1,0 +1,211 @@
+"""What escrows hold of this member's data, and its deletion after a revocation."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from itertools import cycle
+
+from msgspec.structs import replace
+
+from consentry.consent.approval.validity import find_local_decision, read_decisions
+from consentry.consent.messages import DeleteDerivedData, ListHoldings
+from consentry.consent.notifications import notify_requester
+from consentry.consent.resources import Resources
+from consentry.ledger.confirmed_time import CLOCK_SKEW_SECONDS_MAX
+from consentry.ledger.interface import Record
+from consentry.model.encoding import decode
+from consentry.model.identity import User
+from consentry.protocol.approving import is_covered
+from consentry.runtime.tasks import gather_or_cancel, retry_while_unavailable
+from consentry.wire.consent import DeletionReceipt
+from consentry.wire.records import (
+    AUDIT_TOPIC,
+    COVERAGE_TOPIC,
+    ESCROW_USE_TOPIC,
+    CoverageRecord,
+    DecisionRecord,
+    ScopeGeneration,
+)
+from consentry.wire.signing import Signed
+from consentry.wire.views import Holding
+
+_DELETION_BATCH_SIZE = 100
+_DELETION_CONCURRENCY = 3  # A batch spends most of its time waiting for writes that are not urgent.
+_DELETION_GROUP = "pending_deletion"
+_LISTING_TIMEOUT_SECONDS = 5.0
+_SWEEP_INTERVAL_SECONDS = 60.0
+
+
+async def list_covered_contracts(
+    resources: Resources, target: ScopeGeneration, on_page: Callable[[], object] = bool
+) -> list[CoverageRecord]:
+    """Return the unexpired approvals that a revocation of `target` withdraws.
+
+    Unless `target` is one contract, this reads all of the member's unexpired approvals.
+    """
+    contract_id = target.scope.name if target.scope.kind == "contract" else None
+    cursor = (resources.environment.get_time(), "")
+    covered: dict[str, CoverageRecord] = {}
+    async for page in resources.iter_pages(COVERAGE_TOPIC, subject=contract_id, cursor=cursor):
+        on_page()
+        for record in page:
+            item = decode(record.value, CoverageRecord)
+            if is_covered(item.scopes, target):
+                # A renewal omits the escrows that are no longer trusted.
+                escrows = covered.get(item.contract_id, item).escrows + item.escrows
+                covered[item.contract_id] = replace(item, escrows=tuple(dict.fromkeys(escrows)))
+    return list(covered.values())
+
+
+async def list_escrows(resources: Resources, extra_seconds: float = 0.0) -> list[str]:
+    """Return the members that may still store objects under this member's approvals.
+
+    Includes those that have left the roster, and those of `extra_seconds` ago.
+    """
+    environment = resources.environment
+    pages = resources.iter_pages(
+        ESCROW_USE_TOPIC, cursor=(environment.get_time() - extra_seconds, "")
+    )
+    escrows = {decode(record.value, str) async for page in pages for record in page}
+    if resources.hold.may_have_lost_objects:
+        escrows.update(member.name for member in environment.roster)
+    return sorted(escrows)
+
+
+async def list_escrows_for_deletion(resources: Resources, extra_seconds: float = 0.0) -> list[str]:
+    """Like `list_escrows`, and every earlier one in the roster if the clock may be ahead."""
+    escrows, environment = set(await list_escrows(resources, extra_seconds)), resources.environment
+    now = environment.get_time()
+    earlier = {name for name in await list_escrows(resources, now) if name in environment.roster}
+    if earlier - escrows and not await resources.confirmed_time.has_passed(
+        now - CLOCK_SKEW_SECONDS_MAX
+    ):
+        escrows |= earlier
+    return sorted(escrows)
+
+
+def create_receipt_record(resources: Resources, contract_id: str, receipt: Signed) -> Record:
+    key = f"deletion/{contract_id}/{receipt.member}/{receipt.digest[:16]}"
+    return resources.create_record(key, receipt, topic=AUDIT_TOPIC, subject=contract_id)
+
+
+class Holdings:
+    def __init__(self, resources: Resources) -> None:
+        self._resources = resources
+        self._repeated_keys: set[str] = set()  # Pending deletions that this node is repeating
+        self.reconcile_escrows: Callable[[], Awaitable[None]] | None = None
+
+    def start(self) -> None:
+        self._resources.tasks.start_periodic(_SWEEP_INTERVAL_SECONDS, self._sweep_deletions)
+
+    def create_pending_deletion(self, target: ScopeGeneration) -> Record:
+        """Return the record that makes some node repeat `request_deletions` later.
+
+        The first request is lost if its node fails, and misses an object that is being stored.
+        """
+        key = f"{_DELETION_GROUP}/{target.revocation_key}"
+        return self._resources.create_record(key, target, group=_DELETION_GROUP)
+
+    async def list_holdings(
+        self, user: User, cursor: tuple[float, str] | None = None, limit: int = 100
+    ) -> tuple[list[Holding], list[str]]:
+        """Return the holdings before the `Holding.position` in `cursor`, latest expiry first.
+
+        Also returns the escrows that did not answer.
+        """
+        user.require_role("officer", "auditor")
+        resources = self._resources
+        request = ListHoldings(cursor, limit, owner_time=resources.environment.get_time())
+        requests = dict.fromkeys(await list_escrows_for_deletion(resources), request)
+        replies = await resources.poll_members(requests, _LISTING_TIMEOUT_SECONDS)
+        holdings = [holding for reply in replies.values() for holding in reply]
+        holdings.sort(key=lambda holding: holding.position, reverse=True)
+        return holdings[:limit], [escrow for escrow in requests if escrow not in replies]
+
+    async def request_deletions(self, target: ScopeGeneration) -> None:
+        """Tell requesters and escrows of a revocation. Safety does not depend on this."""
+        resources = self._resources
+        covered = await retry_while_unavailable(
+            resources.environment.random, lambda: list_covered_contracts(resources, target)
+        )
+        by_requester: dict[str, list[str]] = {}
+        by_escrow: dict[str, list[str]] = {}
+        for item in covered:
+            by_requester.setdefault(item.requester, []).append(item.contract_id)
+            for escrow in (
+                item.escrows if await self._is_withdrawn(item.contract_id, target) else ()
+            ):
+                by_escrow.setdefault(escrow, []).append(item.contract_id)
+        for requester, contract_ids in by_requester.items():
+            notify_requester(resources, requester, contract_ids)
+        # An escrow's error is its final answer, and must not cancel the other requests.
+        tasks = [resources.tasks.start(self.collect_receipts(*item)) for item in by_escrow.items()]
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    async def _is_withdrawn(self, contract_id: str, target: ScopeGeneration) -> bool:
+        """A deletion is final, and a coverage record may be of a proposal that was not chosen."""
+        ledger, random = self._resources.ledger, self._resources.environment.random
+
+        def is_withdrawal(decision: DecisionRecord | None) -> bool:
+            return decision is not None and (
+                not decision.is_approved or is_covered(decision.scopes, target)
+            )
+
+        await asyncio.sleep(0)  # Local reads do not yield to the event loop
+        if is_withdrawal(find_local_decision(ledger, contract_id)):
+            return True
+        read = partial(read_decisions, ledger, [contract_id])
+        return is_withdrawal((await retry_while_unavailable(random, read)).get(contract_id))
+
+    async def _sweep_deletions(self) -> None:
+        environment = self._resources.environment
+        delay_seconds = (1 + environment.node.index) * _SWEEP_INTERVAL_SECONDS
+        for record in self._resources.ledger.list_open_local(_DELETION_GROUP):
+            # A record from the future was written under a clock that was ahead.
+            is_due = abs(environment.get_time() - record.time) > delay_seconds
+            if is_due and record.key not in self._repeated_keys:
+                self._repeated_keys.add(record.key)
+                self._resources.tasks.start(self._repeat_deletions(record))
+
+    async def _repeat_deletions(self, record: Record) -> None:
+        try:
+            assert self.reconcile_escrows is not None
+            # Concurrent requests would obtain two receipts for one object.
+            target = decode(record.value, ScopeGeneration)
+            requests = self._resources.tasks.start(self.request_deletions(target))
+            await asyncio.wait([requests], timeout=_SWEEP_INTERVAL_SECONDS)
+            await self.reconcile_escrows()
+            await requests
+            self._resources.ledger.publish([self._resources.create_closure(record.key)])
+        finally:
+            self._repeated_keys.remove(record.key)
+
+    async def collect_receipts(
+        self, escrow: str, contract_ids: Sequence[str], object_ids: tuple[str, ...] | None = None
+    ) -> None:
+        """Send `DeleteDerivedData` until `escrow` answers, and record its receipts."""
+        starts = iter(range(0, len(contract_ids), _DELETION_BATCH_SIZE))
+
+        async def delete_batches() -> None:
+            for start in starts:
+                batch = tuple(contract_ids[start : start + _DELETION_BATCH_SIZE])
+                await self._delete_batch(escrow, DeleteDerivedData(batch, object_ids))
+
+        await gather_or_cancel(delete_batches() for _ in range(_DELETION_CONCURRENCY))
+
+    async def _delete_batch(self, escrow: str, request: DeleteDerivedData) -> None:
+        resources = self._resources
+        random = resources.environment.random
+        # Not hedged: a second node would sign a second receipt for the same objects.
+        nodes = cycle(resources.transport.rank_nodes(escrow))
+        receipts = await retry_while_unavailable(
+            random, lambda: resources.transport.call(next(nodes), request)
+        )
+        records = []
+        for signed in receipts:
+            contract_id = resources.signer.verify(signed, DeletionReceipt).contract_id
+            if signed.member == escrow and contract_id in request.contract_ids:
+                records.append(create_receipt_record(resources, contract_id, signed))
+        await retry_while_unavailable(
+            random, partial(resources.ledger.append, records, is_urgent=False)
+        )

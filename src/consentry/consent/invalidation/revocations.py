@@ -1,0 +1,398 @@
+"""Revocation: records it, closes every permit that it covers, then acknowledges it."""
+
+import asyncio
+import logging
+import re
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from consentry.consent.approval.decisions import RENEWAL_GROUP
+from consentry.consent.contracts import Contracts
+from consentry.consent.invalidation.coverage import Coverage, CoverageReport
+from consentry.consent.invalidation.holdings import Holdings
+from consentry.consent.permits.closing import PermitCloser
+from consentry.consent.permits.open_permits import PERMIT_GROUP, OpenPermitIndex
+from consentry.consent.permits.renewals import select_covered
+from consentry.consent.resources import Resources
+from consentry.consent.rollback.older_attempts import OlderAttempts
+from consentry.consent.rollback.witnesses import Witnesses
+from consentry.consent.scopes import SCOPE_PREFIX, get_generation
+from consentry.ledger.interface import CLOSED_PREFIX, Record
+from consentry.ledger.requests import UNRECORDED, RequestOutcome
+from consentry.model.encoding import decode
+from consentry.model.errors import (
+    ConflictError,
+    InvalidRequestError,
+    NotFoundError,
+    RevocationPendingError,
+)
+from consentry.model.identity import User
+from consentry.runtime.tasks import gather_or_cancel, retry_while_unavailable
+from consentry.wire.consent import Scope
+from consentry.wire.records import (
+    AUDIT_TOPIC,
+    ScopeGeneration,
+    ScopeRecord,
+    get_scope_kind_prefix,
+    get_scope_prefix,
+)
+from consentry.wire.views import RevocationPreview, RevocationStatus
+
+REVOCATION_GROUP = "revocation"
+_SCOPE_TOPIC = "scope"
+_RESUME_DELAY_SECONDS = 1.0
+_SLOW_SECONDS = 0.5
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class _Progress:
+    task: asyncio.Task[None] = field(init=False)
+    closer: PermitCloser | None = None  # Set once the revocation is recorded
+    permit_count: int = 0  # The open permits that it covered
+
+    @property
+    def has_failed(self) -> bool:
+        return self.task.done() and self.task.exception() is not None
+
+
+@dataclass(slots=True)
+class _Request:
+    """An officer's request, which outlives the calls that wait for it."""
+
+    task: asyncio.Task[RevocationStatus] = field(init=False)
+    record: Record | None = None  # Set once the revocation is decided
+    progress: _Progress | None = None  # Set once the request's generation is confirmed
+
+
+class Revocations:
+    def __init__(
+        self,
+        resources: Resources,
+        contracts: Contracts,
+        holdings: Holdings,
+        coverage: Coverage,
+        older_attempts: OlderAttempts,
+        witnesses: Witnesses,
+        index: OpenPermitIndex,
+    ) -> None:
+        self._older_attempts = older_attempts
+        self._witnesses = witnesses
+        self._resources = resources
+        self._contracts = contracts
+        self._holdings = holdings
+        self._coverage = coverage
+        self._index = index
+        self._progress: dict[str, _Progress] = {}
+        self._requests: dict[object, _Request] = {}  # By arguments and idempotency key
+
+    def start(self) -> None:
+        ledger = self._resources.ledger
+        ledger.add_listener(SCOPE_PREFIX, self._schedule_resumption)
+        for record in ledger.list_open_local(REVOCATION_GROUP):
+            self._schedule_resumption(record)
+        for record in ledger.list_records_local(AUDIT_TOPIC, get_scope_kind_prefix("purpose")):
+            self._migrate_purpose(record)
+
+    def _migrate_purpose(self, record: Record) -> None:
+        """Copy a revocation that a release up to 0.4.0 stored as written to the lower-case scope.
+
+        Every node does this before it serves, so no majority is needed.
+        """
+        ledger, value = self._resources.ledger, decode(record.value, ScopeRecord)
+        scope, marker_key = value.target.scope.fold_case(), f"migrated/{record.key}"
+        if scope == value.target.scope or ledger.get_local(marker_key) is not None:
+            return
+        stored_state, (target, is_revoked) = (
+            get_generation(item, ledger.get_last_local(get_scope_prefix(item)))
+            for item in (value.target.scope, scope)
+        )
+        if stored_state == (value.target, True):
+            # Up to its own generation, which a delayed reinstatement must still have to name
+            numbers = range(
+                target.generation + is_revoked, max(target.generation, value.target.generation) + 1
+            )
+            copies = [
+                self._create_record(
+                    item.revocation_key, replace(value, target=item), REVOCATION_GROUP
+                )
+                for item in (ScopeGeneration(scope, number) for number in numbers)
+            ]
+            ledger.publish([*copies, self._resources.create_record(marker_key, None)])
+
+    async def revoke(
+        self,
+        user: User,
+        scope: Scope,
+        reason: str = "",
+        timeout_seconds: float = 30.0,
+        idempotency_key: str | None = None,
+        *,
+        is_in_advance: bool = False,
+        outcome: RequestOutcome = UNRECORDED,
+    ) -> RevocationStatus:
+        """Return once acknowledged. On a timeout the revocation continues in the background.
+
+        A call joins the running request with its `idempotency_key`. A scope that matches nothing
+        raises `NotFoundError`, unless `is_in_advance` is set.
+        """
+        user.require_role("officer")
+        scope = _normalize_scope(scope)
+        # A client repeats its call while it waits. Starting again would repeat every ledger round.
+        key = user.name, scope, reason, is_in_advance, idempotency_key or object()
+        if (request := self._requests.get(key)) is None:
+            request = self._start_request(user, scope, reason, is_in_advance, outcome)
+            self._requests[key] = request
+            request.task.add_done_callback(lambda _: self._requests.pop(key))
+        await asyncio.wait([request.task], timeout=timeout_seconds)
+        if request.task.done():
+            return request.task.result()
+        member = self._resources.member
+        closer = request.progress.closer if request.progress else None
+        waiting_for, reasons = self._describe_wait(closer)
+        if not waiting_for:
+            record_name = "the revocation" if closer is None else "its acknowledgment"
+            reason = f"{member} has not stored {record_name} on a majority of its nodes"
+            raise RevocationPendingError(closer is not None, (member,), (reason,))
+        raise RevocationPendingError(True, waiting_for, reasons)
+
+    def _start_request(
+        self, user: User, scope: Scope, reason: str, is_in_advance: bool, outcome: RequestOutcome
+    ) -> _Request:
+        resources, request = self._resources, _Request()
+
+        async def create_revocation() -> Record:
+            await self._coverage.check_scope(scope, is_in_advance=is_in_advance)
+            target, last_record = await self._read_scope(scope)
+            repetition_count = 0
+            if last_record is not None and last_record.key == target.revocation_key:
+                # Its key follows that of any reinstatement that is based on the last revocation.
+                target = ScopeGeneration(scope, target.generation + 1)
+                repetition_count = decode(last_record.value, ScopeRecord).repetition_count + 1
+            value = ScopeRecord(target, user.name, reason, repetition_count)
+            return self._create_record(target.revocation_key, value, REVOCATION_GROUP)
+
+        async def record_and_wait() -> RevocationStatus:
+            if request.record is None:
+                with resources.ledger.expedite_operations():
+                    request.record = await outcome.commit_record(
+                        resources.ledger, create_revocation
+                    )
+            record = request.record
+            request.progress = progress = self._resume(record)
+            value = decode(record.value, ScopeRecord)
+            first = ScopeGeneration(scope, value.target.generation - value.repetition_count)
+            report = CoverageReport(resources, self._coverage, first)
+            await asyncio.shield(progress.task)
+            status = await self._describe(record)
+            if (covered := await report.wait_for_result()) is None:
+                return status
+            return replace(
+                status, covered=replace(covered, open_permit_count=progress.permit_count)
+            )
+
+        request.task = resources.tasks.start(
+            retry_while_unavailable(resources.environment.random, record_and_wait)
+        )
+        return request
+
+    async def reinstate(
+        self,
+        user: User,
+        scope: Scope,
+        generation: int | None = None,
+        outcome: RequestOutcome = UNRECORDED,
+    ) -> RevocationStatus:
+        """Start a new generation, unless the revoked one differs from `generation`."""
+        user.require_role("officer")
+        scope = _normalize_scope(scope)
+
+        async def create_reinstatement() -> Record:
+            current, record = await self._read_scope(scope)
+            if record is None:
+                raise ConflictError(f"{scope} is not revoked")
+            if record.key != current.revocation_key or generation not in (None, current.generation):
+                return record
+            target = ScopeGeneration(scope, current.generation + 1)
+            return self._create_record(target.reinstatement_key, ScopeRecord(target, user.name))
+
+        record = await outcome.commit_record(self._resources.ledger, create_reinstatement)
+        await self._resources.ledger.append([record])
+        return await self._describe(record)
+
+    async def get_status(self, user: User, scope: Scope) -> RevocationStatus:
+        user.require_role("officer", "auditor")
+        _, record = await self._read_scope(_normalize_scope(scope))
+        if record is None and scope.fold_case() != scope:  # Reinstated by a release up to 0.4.0
+            _, record = await self._read_scope(scope)
+        if record is None:
+            raise NotFoundError(f"{scope} has never been revoked")
+        return await self._describe(record)
+
+    async def list_revocations(self, user: User) -> list[RevocationStatus]:
+        """Return the state of every scope that was revoked, the latest acknowledgment first.
+
+        An unacknowledged revocation is listed even if its scope has been reinstated since.
+        """
+        user.require_role("officer", "auditor")
+        open_records = await self._resources.ledger.list_open(REVOCATION_GROUP)
+        statuses: dict[Scope, RevocationStatus] = {}
+
+        async def add_statuses(records: list[Record]) -> None:
+            stored_scopes = (decode(record.value, ScopeRecord).target.scope for record in records)
+            scopes = {s.fold_case(): s for s in stored_scopes if s.fold_case() not in statuses}
+            reads = (self.get_status(user, scope) for scope in scopes.values())
+            statuses.update(zip(scopes, await gather_or_cancel(reads), strict=True))
+
+        async for page in self._resources.iter_pages(_SCOPE_TOPIC, is_descending=True):
+            await add_statuses(page)
+        await add_statuses(open_records)
+        superseded = [
+            status
+            for status in await gather_or_cancel(map(self._describe, open_records))
+            if (status.state, statuses[status.scope.fold_case()].state)
+            == ("recorded", "reinstated")
+        ]
+        return [*statuses.values(), *superseded]
+
+    async def preview(self, user: User, scope: Scope) -> RevocationPreview:
+        user.require_role("officer", "auditor")
+        target, _ = await self._read_scope(_normalize_scope(scope))
+        permits = await self._resources.ledger.list_open(PERMIT_GROUP)
+        covered = await select_covered(self._resources, permits, target)
+        return await self._coverage.describe_coverage(target, len(covered))
+
+    async def _read_scope(self, scope: Scope) -> tuple[ScopeGeneration, Record | None]:
+        prefix = get_scope_prefix(scope)
+        record = (await self._resources.ledger.read_last([prefix])).get(prefix)
+        return get_generation(scope, record)[0], record
+
+    def _create_record(self, key: str, value: ScopeRecord, group: str = "") -> Record:
+        scope = value.target.scope
+        subject = scope.name if scope.kind == "contract" else ""
+        return self._resources.create_record(
+            key, value, group=group, topic=AUDIT_TOPIC, subject=subject
+        )
+
+    async def _describe(self, record: Record) -> RevocationStatus:
+        value = decode(record.value, ScopeRecord)
+        is_revocation = record.key == value.target.revocation_key
+        closure = (
+            await self._resources.find_record(CLOSED_PREFIX + record.key) if is_revocation else None
+        )
+        closer = self._resume(record).closer if is_revocation and closure is None else None
+        waiting_for, reasons = self._describe_wait(closer)
+        # A restore may have lost a later reinstatement, and the permits that followed it.
+        if closure and (peers := await self._older_attempts.list_unconfirmed_since(record.key)):
+            closure, waiting_for, reasons = None, peers, (self._describe_restore_wait(peers),)
+        return RevocationStatus(
+            scope=value.target.scope,
+            generation=value.target.generation,
+            state="acknowledged" if closure else "recorded" if is_revocation else "reinstated",
+            user=value.user,
+            reason=value.reason,
+            recorded_at=record.time,
+            acknowledged_at=closure.time if closure else None,
+            open_permit_count=closer.open_count if closer else 0,
+            waiting_for=waiting_for,
+            wait_reasons=reasons,
+        )
+
+    def _describe_wait(self, closer: PermitCloser | None) -> tuple[tuple[str, ...], ...]:
+        """Return whom a recorded revocation waits for, and why."""
+        if closer is None:
+            return (), ()
+        nodes, reasons = self._older_attempts.waiting_for, closer.wait_reasons
+        if nodes:
+            reasons += (self._describe_restore_wait(nodes),)
+        return tuple(dict.fromkeys(closer.waiting_for + nodes)), reasons
+
+    def _describe_restore_wait(self, peers: tuple[str, ...]) -> str:
+        return (
+            f"{', '.join(peers)} must confirm that the attempts from before the restore of "
+            f"{self._resources.member} have stopped"
+        )
+
+    def _schedule_resumption(self, record: Record) -> None:
+        async def resume_if_open() -> None:
+            index = self._resources.environment.node.index
+            await asyncio.sleep(_RESUME_DELAY_SECONDS * (1 + index))
+            if self._resources.ledger.get_local(CLOSED_PREFIX + record.key) is None:
+                progress = self._resume(record)
+                await asyncio.wait([progress.task])
+                if progress.has_failed:
+                    self._schedule_resumption(record)
+
+        if record.group == REVOCATION_GROUP:
+            tasks, random = self._resources.tasks, self._resources.environment.random
+            tasks.start(retry_while_unavailable(random, resume_if_open))
+
+    def _resume(self, record: Record) -> _Progress:
+        progress = self._progress.get(record.key)
+        if progress is None:
+            progress = self._progress[record.key] = _Progress()
+            progress.task = self._resources.tasks.start(self._acknowledge(record, progress))
+            progress.task.add_done_callback(lambda _: self._progress.pop(record.key))
+        return progress
+
+    async def _acknowledge(self, record: Record, progress: _Progress) -> None:
+        resources = self._resources
+        ledger, random = resources.ledger, resources.environment.random
+        value = decode(record.value, ScopeRecord)
+        get_time = asyncio.get_running_loop().time
+        started_at = get_time()
+        # Always `revoke`: an `append` followed by a `read` could miss a permit.
+        with ledger.expedite_operations():
+            permits = await retry_while_unavailable(
+                random, lambda: ledger.revoke_all([record], [PERMIT_GROUP, RENEWAL_GROUP])
+            )
+            covered = await retry_while_unavailable(
+                random, lambda: select_covered(resources, permits, value.target)
+            )
+        recorded_at = get_time()
+        progress.permit_count = len(covered)
+        progress.closer = PermitCloser(
+            resources,
+            self._contracts,
+            self._index,
+            covered,
+            purpose=f"the revocation of {value.target.scope}",
+        )
+        # A restored ledger has forgotten permits, and a witness reveals a later rollback.
+        older_attempts = resources.tasks.start(self._older_attempts.wait_until_closed())
+        witness = resources.tasks.start(self._witnesses.publish())
+        records = await progress.closer.close_permits()
+        closed_at = get_time()
+        await older_attempts
+        await witness
+        index_record = resources.create_record(f"index/{record.key}", value, topic=_SCOPE_TOPIC)
+        records += [index_record, self._create_record(CLOSED_PREFIX + record.key, value)]
+        records += self._older_attempts.create_markers(record.key)
+        records.append(self._holdings.create_pending_deletion(value.target))
+        with ledger.expedite_operations():
+            await retry_while_unavailable(random, lambda: ledger.append(records))
+        resources.tasks.start(self._holdings.request_deletions(value.target))
+        if get_time() - started_at > _SLOW_SECONDS:
+            _logger.warning(
+                "the revocation of %s was slow: recording=%.2f s, closing=%.2f s, "
+                "acknowledgment=%.2f s, permit_count=%d, last_peer=%s",
+                value.target.scope,
+                recorded_at - started_at,
+                closed_at - recorded_at,
+                get_time() - closed_at,
+                len(covered),
+                progress.closer.last_peer,
+            )
+
+
+def _normalize_scope(scope: Scope) -> Scope:
+    name = scope.name.strip()
+    if scope.kind not in ("purpose", "rule"):
+        name = name.lower()
+    if scope.kind == "contract" and not re.fullmatch(r"[0-9a-f]{64}", name):
+        raise InvalidRequestError(f"contract_id must be 64 hexadecimal digits, got {name[:80]!r}")
+    if not 0 < len(name) <= 100:
+        raise InvalidRequestError(f"the {scope.kind} name must have 1 to 100 characters")
+    return Scope(scope.kind, name).fold_case()

@@ -1,0 +1,1 @@
+"""Issues, holds and closes permits, and logs releases."""

@@ -1,0 +1,330 @@
+"""The holder's side of permits: the attempts in this node's memory."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Awaitable, Callable, Iterable, Sequence
+from contextlib import AsyncExitStack
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any, NoReturn
+
+from msgspec.structs import replace
+
+from consentry.consent.messages import (
+    ApprovalReply,
+    CheckMajority,
+    ConfirmOutcome,
+    Delegation,
+    EvaluatePreconditions,
+    FinishedAttempt,
+    PermitGrant,
+    Ping,
+    PreconditionOutcome,
+    ProposeAttempt,
+    ReadOutcome,
+    ReportApprovals,
+    RequestPermit,
+    ReturnPermits,
+    StopAttempts,
+)
+from consentry.consent.resources import Resources
+from consentry.model.errors import (
+    ConsentryError,
+    PermissionDeniedError,
+    RefusalReason,
+    RefusedError,
+    UnavailableError,
+)
+from consentry.model.identity import NodeId
+from consentry.protocol.issuing import check_members
+from consentry.runtime.overload import get_confirmation_seconds
+from consentry.runtime.tasks import gather_or_cancel, wait_for_first
+from consentry.transport.hedging import call_from_node, hedge, rank_from_node
+from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request, ResponseT
+from consentry.wire.consent import Attempt, Permit, Snapshots, get_permitted_snapshots
+from consentry.wire.records import PermitSet
+from consentry.wire.signing import Signed, decode_document
+
+_PERMIT_TIMEOUT_SECONDS = 120.0  # The approver may have to plan the contract first.
+_PROPOSAL_TIMEOUT_SECONDS = 10.0
+_WATCH_INTERVAL_SECONDS = 0.1
+_RETURN_DELAY_SECONDS = 0.1  # A revocation may have to wait for a node that fails meanwhile.
+_HEARTBEAT_INTERVAL_SECONDS = 5.0
+
+
+class MemberUnavailableError(UnavailableError):
+    """No node of `member` answered."""
+
+    def __init__(self, message: str, member: str = "") -> None:
+        super().__init__(message)
+        self.member = member
+
+
+@dataclass(slots=True)
+class HeldAttempt:
+    attempt: Attempt
+    attempt_id: str
+    approvers: dict[str, NodeId]  # The node to ask first, for each approver
+    stop: Callable[[], Awaitable[None]]  # Returns once the attempt can move no more bytes
+    grants: dict[str, PermitGrant] = field(default_factory=dict)
+    permits: dict[str, Permit] = field(default_factory=dict)  # Of `grants`
+    driver: NodeId | None = None  # Known if the run's approvals were delegated
+    # `ReadOutcome` requests in flight. `stop` must reset their connections.
+    unanswered: Counter[NodeId] = field(default_factory=Counter)
+
+    @property
+    def permit_set(self) -> PermitSet:
+        return PermitSet(self.attempt, tuple(self.grants[name].permit for name in self.approvers))
+
+    def list_variants(self) -> tuple[tuple[NodeId, str], ...]:
+        """Return the issuer and variant of each permit obtained so far."""
+        return tuple((self.approvers[name], item.variant) for name, item in self.permits.items())
+
+    def get_snapshots(self, owners: Sequence[str]) -> Snapshots:
+        return {
+            owner: get_permitted_snapshots(self.attempt, owner, self.permits[owner])
+            for owner in owners
+        }
+
+
+def notify_driver(resources: Resources, held: HeldAttempt, hint: Request[None]) -> None:
+    if held.driver is not None:
+        resources.send_hint(held.driver, hint)
+
+
+class Attempts:
+    """An attempt is registered before its permits exist, so an unknown attempt has ended."""
+
+    def __init__(self, resources: Resources) -> None:
+        self._resources = resources
+        self._attempts: dict[str, HeldAttempt] = {}
+        self._heartbeats: dict[str, tuple[float, asyncio.Task[None] | None]] = {}
+        self._is_return_scheduled = False
+        self._unreturned: dict[NodeId, list[FinishedAttempt]] = {}
+
+    def start(self) -> None:
+        self._resources.transport.register(StopAttempts, self._handle_stop)
+        self._resources.transport.register(Ping, lambda peer, request: None)
+        self._resources.transport.register(CheckMajority, self._handle_majority_check)
+
+    def register_attempt(
+        self, approvers: Sequence[NodeId], stop: Callable[[], Awaitable[None]], **fields: Any
+    ) -> HeldAttempt:
+        """Create an attempt that this node holds, from the remaining `Attempt` fields."""
+        environment = self._resources.environment
+        attempt = Attempt(
+            holder=environment.node,
+            boot_id=environment.boot_id,
+            nonce=environment.create_id(),
+            **fields,
+        )
+        held = HeldAttempt(attempt, attempt.attempt_id, {n.member: n for n in approvers}, stop)
+        self._attempts[held.attempt_id] = held
+        return held
+
+    async def acquire_permits(
+        self, held: HeldAttempt, members: Iterable[str] | None = None
+    ) -> None:
+        """Ask `members`, by default all approvers. The first refusal or failure ends the wait."""
+        members = held.approvers if members is None else members
+        approvers = [held.approvers[name] for name in members]
+        await self._ask_approvers(held, approvers, partial(self._acquire_permit, held))
+
+    async def propose_attempt(
+        self, held: HeldAttempt, contract: Signed, delegation: Delegation
+    ) -> None:
+        """Like `acquire_permits`, for a run that only the requester's member has approved.
+
+        Every failure is a `MemberUnavailableError`, after which the driver asks the approvers.
+        """
+        resources, requester = self._resources, contract.member
+        create_proposal = partial(
+            ProposeAttempt, contract=contract, requester_approval=delegation.requester_approval
+        )
+        replies: dict[str, ApprovalReply] = {}
+
+        async def propose_to_approver(approver: NodeId) -> None:
+            member = approver.member
+            try:
+                # The job occupies a slot meanwhile, and the member may have been silent for long.
+                async with asyncio.timeout(_PROPOSAL_TIMEOUT_SECONDS):
+                    create_request = RequestPermit if member == requester else create_proposal
+                    grant = await self._acquire_permit(held, approver, create_request)
+            except (ConsentryError, TimeoutError) as error:
+                raise MemberUnavailableError(f"no permit of {member}: {error!r}", member) from None
+            if grant.approval is not None:
+                replies[member] = grant.approval
+                held.approvers[member] = NodeId(member, grant.approval.node_index)
+
+        await self._ask_approvers(held, list(held.approvers.values()), propose_to_approver)
+        held.driver = NodeId(requester, delegation.driver_index)
+        notify_driver(resources, held, ReportApprovals(held.attempt.run_id, replies))
+
+    async def confirm_preconditions(self, held: HeldAttempt, timeout_seconds: float) -> None:
+        """Exchange each provisional permit for a final one, or raise the first refusal."""
+        if owners := [name for name, permit in held.permits.items() if permit.is_provisional]:
+            exchanges = (self._exchange_permit(held, owner, timeout_seconds) for owner in owners)
+            await wait_for_first([gather_or_cancel(exchanges), self.watch_approvers(held)])
+
+    async def _exchange_permit(self, held: HeldAttempt, owner: str, timeout_seconds: float) -> None:
+        resources, permit_set = self._resources, held.permit_set
+
+        async def read_outcome(node: NodeId) -> PreconditionOutcome:
+            held.unanswered[node] += 1
+            try:
+                call = resources.transport.call(node, ReadOutcome(permit_set), timeout_seconds)
+                outcome = await call
+            except ConsentryError:
+                held.unanswered[node] -= 1
+                raise
+            held.unanswered[node] -= 1
+            resources.send_hint(node, ConfirmOutcome(outcome.release_keys))
+            return outcome
+
+        request = EvaluatePreconditions(permit_set)
+        index = await self._call_approver(held.approvers[owner], request, timeout_seconds)
+        try:
+            nodes = rank_from_node(resources.transport, NodeId(owner, index))
+            outcome = await hedge(resources.transport, nodes, read_outcome)
+        except UnavailableError as error:
+            raise MemberUnavailableError(str(error), owner) from None
+        if outcome.permit is None:
+            raise RefusedError(
+                RefusalReason.PRECONDITION_FAILED,
+                owner,
+                f"the precondition {outcome.failed_expression!r} does not hold at {owner}. "
+                "Widen the query's filters or remove that owner.",
+            )
+        permit = resources.signer.verify(outcome.permit, Permit)
+        expected = replace(held.permits[owner], is_provisional=False)
+        if (outcome.permit.member, permit) != (owner, expected):
+            raise PermissionDeniedError(f"the permit of {owner} differs from its provisional one")
+        held.grants[owner] = replace(held.grants[owner], permit=outcome.permit)
+        held.permits[owner] = permit
+
+    def discard_outcomes(self, held: HeldAttempt) -> None:
+        """An owner that answers a `ReadOutcome` of `held` later then has nothing to write to."""
+        for node in +held.unanswered:
+            self._resources.transport.reset_deliveries(node)
+        held.unanswered.clear()
+
+    async def _ask_approvers(
+        self,
+        held: HeldAttempt,
+        approvers: Sequence[NodeId],
+        ask_approver: Callable[[NodeId], Awaitable[object]],
+    ) -> None:
+        """Give up on a member of which no node answers, since another holder may reach it."""
+        transport = self._resources.transport
+
+        def check_approver(node: NodeId, extra_seconds: float = 0.0) -> None:
+            if transport.are_unreachable(rank_from_node(transport, node), extra_seconds):
+                raise MemberUnavailableError(f"no node of {node.member} answers", node.member)
+
+        async def watch_approvers() -> NoReturn:
+            waited_seconds = 0.0
+            while True:
+                await asyncio.sleep(_WATCH_INTERVAL_SECONDS)
+                waited_seconds += _WATCH_INTERVAL_SECONDS
+                for node in approvers:
+                    if node.member not in held.grants:
+                        check_approver(node, get_confirmation_seconds(waited_seconds))
+
+        # Checked first, so that repeated attempts leave no permits open at the other approvers.
+        for node in filter(transport.is_suspected, approvers):
+            check_approver(node)
+        await wait_for_first([gather_or_cancel(map(ask_approver, approvers)), watch_approvers()])
+
+    async def _acquire_permit(
+        self,
+        held: HeldAttempt,
+        approver: NodeId,
+        create_request: Callable[..., RequestPermit] = RequestPermit,
+    ) -> PermitGrant:
+        member = approver.member
+        request = create_request(held.attempt)
+        grant = await self._call_approver(approver, request, _PERMIT_TIMEOUT_SECONDS)
+        if held.attempt.kind == "execution":  # The escrow acts on the permit's conditions.
+            permit = self._resources.signer.verify(grant.permit, Permit)
+        else:  # The connection authenticates the issuer, and the escrow verifies the signature.
+            permit = decode_document(grant.permit, Permit)
+        if (grant.permit.member, permit.attempt_id) != (member, held.attempt_id):
+            raise PermissionDeniedError(f"the permit of {member} names another issuer or attempt")
+        self._resources.hold.check_permits([grant.permit])
+        held.grants[member], held.permits[member] = grant, permit
+        return grant
+
+    async def watch_approvers(self, held: HeldAttempt) -> NoReturn:
+        """Raise once an approver is unreachable, since it may be trying to revoke."""
+        while True:
+            await asyncio.sleep(_HEARTBEAT_INTERVAL_SECONDS)
+            await gather_or_cancel(
+                asyncio.shield(self._start_heartbeat(node)) for node in held.approvers.values()
+            )
+
+    def _start_heartbeat(self, approver: NodeId) -> asyncio.Task[None]:
+        """Return the member's current heartbeat, which all attempts of this node share."""
+        now = asyncio.get_running_loop().time()
+        started_at, task = self._heartbeats.get(approver.member, (now, None))
+        if task is None or (task.done() and now - started_at >= _HEARTBEAT_INTERVAL_SECONDS):
+            heartbeat = self._call_approver(approver, Ping(), DEFAULT_TIMEOUT_SECONDS)
+            task = self._resources.tasks.start(heartbeat)
+            self._heartbeats[approver.member] = now, task
+        return task
+
+    async def _call_approver(
+        self, approver: NodeId, request: Request[ResponseT], timeout_seconds: float
+    ) -> ResponseT:
+        transport = self._resources.transport
+        try:
+            return await call_from_node(transport, approver, request, timeout_seconds)
+        except UnavailableError as error:
+            raise MemberUnavailableError(str(error), approver.member) from None
+
+    def remove_attempt(self, held: HeldAttempt) -> None:
+        """Call this only once the attempt can move no more bytes."""
+        self._attempts.pop(held.attempt_id, None)
+
+    def return_permits(
+        self, attempt_id: str, permits: Iterable[tuple[NodeId, str]], end: Signed | None = None
+    ) -> None:
+        """Tell each issuer that an attempt has ended for good. They sweep what this misses."""
+        if attempt_id in self._attempts:  # A gateway's message names the attempt of a delivery.
+            raise PermissionDeniedError(f"this node still holds attempt {attempt_id}")
+        for issuer, variant in permits:
+            finished = FinishedAttempt(attempt_id, variant, end)
+            self._unreturned.setdefault(issuer, []).append(finished)
+        if not self._is_return_scheduled:
+            self._is_return_scheduled = True
+            self._resources.tasks.start(self._send_returns())
+
+    async def _send_returns(self) -> None:
+        """Send each issuer the returns of the next `_RETURN_DELAY_SECONDS` in one call."""
+        await asyncio.sleep(_RETURN_DELAY_SECONDS)
+        self._is_return_scheduled = False
+        while self._unreturned:
+            issuer, attempts = self._unreturned.popitem()
+            self._resources.tasks.start(
+                call_from_node(self._resources.transport, issuer, ReturnPermits(tuple(attempts)))
+            )
+
+    async def _handle_majority_check(self, peer: Peer, request: CheckMajority) -> None:
+        resources = self._resources
+        await resources.ledger.check_writable()
+        check_members(resources.member, resources.environment.roster, request.required_members)
+
+    async def stop_attempts(self, is_selected: Callable[[HeldAttempt], bool]) -> None:
+        selected = list(filter(is_selected, self._attempts.values()))
+        await asyncio.gather(*(held.stop() for held in selected))
+
+    async def _handle_stop(self, peer: Peer, request: StopAttempts) -> tuple[str, ...]:
+        live = [held for key in request.attempt_ids if (held := self._attempts.get(key))]
+        if any(peer.member not in held.approvers for held in live):
+            raise PermissionDeniedError(f"{peer.member} is not an approver of the attempt")
+        if request.is_probe:
+            return tuple(held.attempt_id for held in live)
+        # Without tasks, which cost loop iterations. The failure of one does not skip the others.
+        async with AsyncExitStack() as stops:
+            for held in live:
+                stops.push_async_callback(held.stop)
+        return ()

@@ -1,0 +1,136 @@
+"""The issuer's sweep: closes the permits whose work has ended, moved or expired."""
+
+import asyncio
+import zlib
+from collections import defaultdict
+from collections.abc import Sequence
+from contextlib import suppress
+
+from consentry.consent.contracts import Contracts
+from consentry.consent.messages import ATTEMPT_COUNT_MAX, ProbeHolder, StopAttempts
+from consentry.consent.permits.closing import PermitCloser
+from consentry.consent.permits.open_permits import (
+    PERMIT_GROUP,
+    OpenPermit,
+    OpenPermitIndex,
+    decode_permit,
+)
+from consentry.consent.resources import Resources
+from consentry.model.errors import ConsentryError
+from consentry.model.identity import NodeId
+from consentry.protocol.closing import Evidence
+from consentry.transport.hedging import call_member
+from consentry.transport.interface import Peer
+
+SWEEP_INTERVAL_SECONDS = 5.0
+_PROBE_TIMEOUT_SECONDS = 3.0
+
+
+class IssuedPermits:
+    """Closes the permits that no holder returns and no revocation covers."""
+
+    def __init__(self, resources: Resources, contracts: Contracts, index: OpenPermitIndex) -> None:
+        self._resources = resources
+        self._contracts = contracts
+        self._index = index
+        self._ended_run_ids: set[str] = set()  # Their permits have not been listed yet
+        self._listing_lock = asyncio.Lock()
+
+    def start(self) -> None:
+        self._index.start()
+        self._resources.transport.register(ProbeHolder, self._handle_probe)
+        self._resources.tasks.start_periodic(SWEEP_INTERVAL_SECONDS, self._sweep_permits)
+
+    async def stop_executions(self, run_id: str) -> None:
+        """Stop the execution attempts of a run that no longer needs them.
+
+        One revocation ends many runs, which share a listing of the open permits.
+        """
+        self._ended_run_ids.add(run_id)
+        async with self._listing_lock:
+            run_ids, self._ended_run_ids = self._ended_run_ids, set()
+            if not run_ids:
+                return
+            records = await self._resources.ledger.list_open(PERMIT_GROUP)
+        await self._close_permits(
+            [
+                permit
+                for permit in map(decode_permit, records)
+                if permit.attempt.run_id in run_ids and permit.attempt.kind == "execution"
+            ]
+        )
+
+    async def _sweep_permits(self) -> None:
+        environment = self._resources.environment
+        node_count = len(environment.roster.get_member(environment.member).nodes)
+
+        def is_due(key: str, age_seconds: float) -> bool:
+            """One node has the turn in each interval, in an order that depends on the permit."""
+            interval_count = int(age_seconds / SWEEP_INTERVAL_SECONDS)
+            turn = zlib.crc32(key.encode()) + interval_count
+            return interval_count > 0 and turn % node_count == environment.node.index
+
+        by_holder: defaultdict[NodeId, list[OpenPermit]] = defaultdict(list)
+        for permit in self._index.list_unattended(is_due):
+            by_holder[permit.attempt.holder].append(permit)
+        for holder, permits in by_holder.items():
+            self._resources.tasks.start(self._sweep_holder(holder, permits))
+
+    async def _sweep_holder(self, holder: NodeId, permits: list[OpenPermit]) -> None:
+        with self._index.attend_permits(permits):
+            live_ids = await self._find_live_attempts(holder, permits)
+        if live_ids is None:
+            # The run or fetch has moved to another node. Silence is no evidence, but it is a
+            # reason to seek some: at worst, a fence makes a live attempt start again.
+            await self._close_permits(permits)
+        else:
+            ended = [permit for permit in permits if permit.attempt_id not in live_ids]
+            live = [permit for permit in permits if permit.attempt_id in live_ids]
+            if expired := [permit for permit in live if await self._has_expired(permit)]:
+                self._resources.tasks.start(self._close_permits(expired))
+            await self._close_permits(ended, [Evidence.HOLDER_STOPPED])
+
+    async def _has_expired(self, permit: OpenPermit) -> bool:
+        with suppress(ConsentryError):  # The next sweep reads the contract again.
+            entry = await self._contracts.get_contract(permit.attempt.contract_id)
+            return self._resources.environment.get_time() >= entry.contract.expires_at
+        return False
+
+    async def _find_live_attempts(
+        self, holder: NodeId, permits: list[OpenPermit]
+    ) -> set[str] | None:
+        """Return None if no node of this member gets an answer from `holder`."""
+        resources = self._resources
+        live_ids: set[str] = set()
+        for start in range(0, len(permits), ATTEMPT_COUNT_MAX):
+            ids = tuple(item.attempt_id for item in permits[start : start + ATTEMPT_COUNT_MAX])
+            try:
+                live_ids.update(
+                    await call_member(
+                        resources.transport,
+                        resources.member,
+                        ProbeHolder(holder, ids),
+                        timeout_seconds=2 * _PROBE_TIMEOUT_SECONDS,
+                    )
+                )
+            except ConsentryError:
+                return None
+        return live_ids
+
+    async def _handle_probe(self, peer: Peer, request: ProbeHolder) -> tuple[str, ...]:
+        probe = StopAttempts(request.attempt_ids, is_probe=True)
+        return await self._resources.transport.call(request.holder, probe, _PROBE_TIMEOUT_SECONDS)
+
+    async def _close_permits(
+        self, permits: Sequence[OpenPermit], evidence: Sequence[Evidence] = ()
+    ) -> None:
+        closer = PermitCloser(
+            self._resources,
+            self._contracts,
+            self._index,
+            permits,
+            purpose="the closing of ended attempts",
+            evidence=evidence,
+            retry_seconds_max=SWEEP_INTERVAL_SECONDS,
+        )
+        await self._resources.ledger.append(await closer.close_permits(), is_urgent=False)

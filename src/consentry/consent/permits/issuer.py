@@ -1,0 +1,241 @@
+"""Issues permits: reads what `decide_permit` needs, and appends the permit under its guard."""
+
+import asyncio
+from collections.abc import Iterable
+from contextlib import suppress
+from dataclasses import dataclass
+
+from consentry.consent.approval.decisions import Decisions, get_origin_key
+from consentry.consent.approval.policies import Policies, PolicyVersion
+from consentry.consent.contracts import Contracts, SignedContract
+from consentry.consent.messages import PermitGrant, RequestPermit, ReturnPermits
+from consentry.consent.permits.open_permits import PERMIT_GROUP, OpenPermitIndex, get_permit_key
+from consentry.consent.permits.step_keys import create_key_shares
+from consentry.consent.resources import Resources
+from consentry.ir.plan import Plan
+from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record
+from consentry.model.encoding import decode
+from consentry.model.errors import NotFoundError, RefusedError, UnavailableError
+from consentry.protocol.closing import find_route, get_return_evidence
+from consentry.protocol.issuing import (
+    GuardedPermit,
+    IssuerState,
+    OriginApproval,
+    PermitRequest,
+    check_request,
+    decide_permit,
+    get_next_roster_key,
+    guard_permit,
+)
+from consentry.transport.interface import Peer
+from consentry.wire.consent import Attempt
+from consentry.wire.contract import Contract
+from consentry.wire.records import (
+    AUDIT_TOPIC,
+    DecisionRecord,
+    PermitClosure,
+    PermitRecord,
+    SlotRecord,
+    get_audit_index_fields,
+    get_slot_key,
+)
+from consentry.wire.runs import Outcome, get_outcome_key
+
+
+@dataclass(frozen=True, slots=True)
+class PermitWrite:
+    """A guarded append of a permit record."""
+
+    guarded: GuardedPermit
+    refusals: asyncio.Task[list[str]]  # The guard keys that replicas hold; empty on success
+
+
+class Permits:
+    def __init__(
+        self,
+        resources: Resources,
+        contracts: Contracts,
+        policies: Policies,
+        decisions: Decisions,
+        index: OpenPermitIndex,
+    ) -> None:
+        self._resources = resources
+        self._contracts = contracts
+        self._policies = policies
+        self._decisions = decisions
+        self._index = index
+
+    def start(self) -> None:
+        self._resources.transport.register(RequestPermit, self.grant_permit)
+        self._resources.transport.register(ReturnPermits, self._accept_returns)
+
+    async def _accept_returns(self, peer: Peer, request: ReturnPermits) -> None:
+        resources = self._resources
+        closures = []
+        for finished in request.attempts:
+            key = get_permit_key(finished.attempt_id, finished.variant)
+            record = await resources.find_record(key)
+            if record is None:
+                continue
+            attempt = decode(record.value, PermitRecord).attempt
+            evidence = get_return_evidence(resources.signer, peer.node, attempt, finished.end)
+            if route := find_route(attempt.kind, evidence):
+                closures.append(resources.create_closure(key, PermitClosure(route)))
+        # A lost closure only makes the sweep or a revocation ask the holder again.
+        resources.ledger.publish(closures)
+
+    def check_attempt(self, peer: Peer, attempt: Attempt, contract: Contract) -> PermitRequest:
+        open_count = self._index.count_other_permits(attempt)
+        request = PermitRequest(self._resources.member, peer.node, attempt, contract, open_count)
+        check_request(request)
+        return request
+
+    async def grant_permit(
+        self, peer: Peer, request: RequestPermit, write: PermitWrite | None = None
+    ) -> PermitGrant:
+        """`write` is an append for this request that was started before the approval was final."""
+        resources, attempt = self._resources, request.attempt
+        try:
+            entry = await self._contracts.get_contract(attempt.contract_id)
+        except NotFoundError:
+            await resources.hold.check_record(peer.member)
+            raise
+        contract = entry.contract
+        self.check_attempt(peer, attempt, contract)
+        await self._check_hold(attempt, contract)
+        pin, outcome = await self._find_pin(attempt), await self._find_outcome(attempt, contract)
+        plan = None
+        if attempt.kind == "execution":
+            plan = await self._contracts.plans.get_plan(entry.contract_id, contract)
+        stored_keys: list[str] = []
+        policy = self._policies.get_known_policy()
+        if policy.version == 0:
+            policy = await self._policies.get_policy()
+        while True:
+            decision = await self._get_approval(entry, policy.version)
+            # The guard stops a decision from before a hold, and this one that followed it unseen.
+            await resources.hold.check_contract(peer.member, contract, decision.void_number)
+            state = IssuerState(
+                decision=decision,
+                epoch=resources.hold.epoch,
+                origins=await self._find_origins(attempt, policy.version),
+                now=resources.environment.get_time(),
+                pin=pin,
+                plan_id=plan.plan_id if plan else "",
+                has_column_limits=plan is not None and self._has_limits(policy, contract),
+                has_fragments=plan is not None and self._has_fragments(contract, plan.plan),
+                outcome=outcome,
+                roster=resources.environment.roster,
+                policy_version=policy.version,
+                stored_keys=stored_keys,
+            )
+            try:
+                permit, guarded = decide_permit(self.check_attempt(peer, attempt, contract), state)
+            except RefusedError:
+                # P4: a refusal is final, and no guarded append checks that `policy` is current.
+                policy = await self._policies.get_policy()
+                if policy.version == state.policy_version:
+                    raise
+                continue
+            if write is None or write.guarded != guarded:
+                write = self._start_append(entry, guarded)
+            if not (refusals := await write.refusals):
+                break
+            if CLOSED_PREFIX + get_permit_key(permit.attempt_id, permit.variant) in refusals:
+                raise UnavailableError(f"the permit for {permit.attempt_id} is closed")
+            if get_next_roster_key(resources.environment.roster) in refusals:
+                raise UnavailableError(f"the roster of {resources.environment.node} is outdated")
+            stored_keys += refusals
+            if policy.successor_key in refusals:
+                policy = await self._policies.get_policy()
+        # The votes of rolled-back nodes may have completed the append.
+        await self._check_hold(attempt, contract)
+        shares = create_key_shares(resources.signer, contract, attempt, permit)
+        return PermitGrant(resources.signer.sign(permit), step_key_shares=shares)
+
+    def start_write(
+        self,
+        entry: SignedContract,
+        attempt: Attempt,
+        decision: DecisionRecord,
+        snapshot_ids: Iterable[str],
+    ) -> PermitWrite:
+        """Start the append that `grant_permit` needs if `decision` and the pin become final."""
+        roster = self._resources.environment.roster
+        guarded = guard_permit(attempt, [decision], decision.policy_version, roster, snapshot_ids)
+        return self._start_append(entry, guarded)
+
+    async def _check_hold(self, attempt: Attempt, contract: Contract) -> None:
+        hold = self._resources.hold
+        await hold.check_receivers([attempt.holder.member])
+        await hold.check_contract(attempt.holder.member, contract)
+
+    def _has_fragments(self, contract: Contract, plan: Plan) -> bool:
+        member = self._resources.member
+        return member in contract.owners and bool(plan.get_fragments(member))
+
+    def _has_limits(self, current: PolicyVersion, contract: Contract) -> bool:
+        tables = contract.get_tables(self._resources.member)
+        return any(map(current.policy.has_column_limits, tables))
+
+    def _start_append(self, entry: SignedContract, guarded: GuardedPermit) -> PermitWrite:
+        resources, attempt = self._resources, guarded.record.attempt
+        key = get_permit_key(attempt.attempt_id, guarded.variant)
+        record = resources.create_record(
+            key, guarded.record, group=PERMIT_GROUP, topic=AUDIT_TOPIC, subject=attempt.contract_id
+        )
+        records = [record]
+        resources.charge_records([attempt.holder.member, entry.contract.requester], records)
+        self._index.add_permit(key, attempt)  # At once, so that concurrent requests count it.
+        terms = guarded.record.list_index_terms()
+        records += (Record(**get_audit_index_fields(term, record.time)) for term in terms)
+
+        async def append_record() -> list[str]:
+            try:
+                await resources.ledger.append(records, [*guarded.guard, CLOSED_PREFIX + key])
+            except GuardError as error:
+                return error.keys
+            return []
+
+        return PermitWrite(guarded, resources.tasks.start(append_record()))
+
+    async def _get_approval(
+        self, entry: SignedContract, policy_version: int, *, is_optional: bool = False
+    ) -> DecisionRecord:
+        contract = await self._contracts.plans.add_current_uses(entry.contract_id, entry.contract)
+        return await self._decisions.get_approval(
+            entry, policy_version, contract, is_optional=is_optional
+        )
+
+    async def _find_pin(self, attempt: Attempt) -> SlotRecord | None:
+        key = get_slot_key(attempt.contract_id, attempt.slot)
+        record = await self._resources.find_decided_record(key)
+        return decode(record.value, SlotRecord) if record else None
+
+    async def _find_outcome(self, attempt: Attempt, contract: Contract) -> Outcome | None:
+        resources, key = self._resources, get_outcome_key(attempt.run_id)
+        if contract.requester != resources.member:
+            return None
+        if attempt.kind == "execution":  # A missed outcome only wastes an attempt.
+            record = resources.ledger.get_local(key)
+        else:
+            record = await resources.find_decided_record(key)
+        return decode(record.value, Outcome) if record else None
+
+    async def _find_origins(
+        self, attempt: Attempt, policy_version: int
+    ) -> dict[str, OriginApproval]:
+        """Return the attempt's origins that this member approved. It cannot resolve the others."""
+        origins = {}
+        for origin_id in attempt.origin_ids:
+            record = await self._resources.find_record(get_origin_key(origin_id))
+            if record is not None:
+                entry = await self._contracts.get_contract(decode(record.value, str))
+                decision = None
+                with suppress(RefusedError):
+                    is_optional = attempt.kind == "execution"  # The escrow can recompute the step.
+                    decision = await self._get_approval(
+                        entry, policy_version, is_optional=is_optional
+                    )
+                origins[origin_id] = OriginApproval(entry.contract, decision)
+        return origins

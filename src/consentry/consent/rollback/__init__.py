@@ -1,0 +1,1 @@
+"""Detects a restored or rolled-back member, and holds it."""

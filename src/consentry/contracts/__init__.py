@@ -1,0 +1,1 @@
+"""Parses, validates, hashes and describes contracts, for nodes and clients alike."""

@@ -1,0 +1,1 @@
+"""DuckDB's parser, binder and serialized plans, and SQL text for bound expressions."""

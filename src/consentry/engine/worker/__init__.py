@@ -1,1 +1,0 @@
-"""Code that runs only in worker processes. It may import DuckDB and Arrow."""

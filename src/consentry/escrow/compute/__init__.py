@@ -1,0 +1,1 @@
+"""Runs jobs, tasks and contract functions in sandboxed workers."""

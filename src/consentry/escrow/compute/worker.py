@@ -1,0 +1,258 @@
+"""Runs the SQL of jobs, one at a time, in a sandbox that receives its inputs as descriptors."""
+
+import contextlib
+import io
+import mmap
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from itertools import chain
+from pathlib import Path
+
+import pyarrow
+
+from consentry.columnar.validation import validate_batch
+from consentry.escrow.compute.conditions import (
+    check_group_size,
+    check_postconditions,
+    run_group_checks,
+    write_result,
+)
+from consentry.escrow.compute.field_metadata import remove_metadata
+from consentry.escrow.compute.relations import create_table_source
+from consentry.escrow.compute.segment_filters import add_staged_sources
+from consentry.escrow.compute.session import Session, open_session
+from consentry.escrow.store.step_format import open_saved_step, write_saved_step
+from consentry.ir.plan import (
+    EAGER_REWRITES,
+    JOIN_KEY_COUNT_MAX,
+    MIN_GROUP_SIZE_PARAMETER,
+    RESULT_QUERY,
+    Query,
+    ReusedStep,
+    Step,
+)
+from consentry.ir.stages import RECURSION_PREFIX
+from consentry.model.errors import RefusalReason, RefusedError
+from consentry.model.sql import deduplicate_names, quote_identifier
+from consentry.streams.codec.segments import open_untrusted_stream
+from consentry.streams.codec.value_checks import check_values
+from consentry.streams.key_lists import create_join_keys, format_key_list_sql
+from consentry.wire.contract import (
+    MIN_RESULT_GROUP_SIZE_PARAMETER,
+    STRICT_GROUPS_PARAMETER,
+    Conditions,
+)
+from consentry.workers import database, sandbox
+from consentry.workers.checksums import ChecksumWriter, verify_segments
+from consentry.workers.interface import JOIN_KEY_BYTES_MAX, JoinKeys
+from consentry.workers.messages import (
+    ComputeRequest,
+    ObjectFile,
+    ObjectSummary,
+    Segment,
+    SegmentFile,
+    StepSummaries,
+)
+
+_SINGLE_THREAD_ROW_COUNT_MAX = 200_000
+_ROWS_PER_THREAD = 250_000
+_STEP_BYTES_PER_INPUT_ROW = 64
+_SAVED_STEP_BYTES_PER_ROW = 16
+_MEMORY_BYTES_PER_THREAD = 64 << 20
+_ALL_GROUPS = slice(None)
+_KEY_SIZE_SQL = "SELECT count(*), coalesce(sum(strlen(key::VARCHAR)), 0) FROM keys"
+
+_thread_count_max: int
+_spill_directory: Path
+
+
+def prepare(spill_directory: str, thread_count: int, private_paths: list[str]) -> None:
+    global _thread_count_max, _spill_directory
+    _spill_directory = Path(spill_directory)
+    _thread_count_max = thread_count
+    database.restrict_database(spill_directory, [])
+    sandbox.enter_sandbox(spill_directory, private_paths)
+
+
+def compute_result(
+    request: ComputeRequest, target: ObjectFile
+) -> tuple[ObjectSummary, StepSummaries]:
+    """Return the summaries of the result and of the saved steps."""
+    query = _get_result_query(request)
+    with _open_job(request) as (session, steps):
+        sql = check_group_size(session, query, request.conditions)
+        if request.conditions.post:
+            names = deduplicate_names([column.name for column in query.columns])
+            session.create_table("result", sql, names)
+            session.drop_relations_except("result")
+            (row_count,) = session.fetch_row("SELECT count(*) FROM result")
+            check_postconditions(session, request.conditions, row_count)
+            sql = "FROM result"
+        with session.export_query(sql, query.columns) as (schema, batches):
+            fields = zip(schema, query.columns, strict=True)
+            schema = pyarrow.schema([field.with_name(column.name) for field, column in fields])
+            return write_result(schema, batches, request.conditions, target), steps
+
+
+def collect_keys(request: ComputeRequest) -> JoinKeys | None:
+    with _open_job(request) as (session, _):
+        session.create_table("keys", _get_result_query(request).sql)
+        key_count, byte_count = session.fetch_row(_KEY_SIZE_SQL)
+        if key_count > JOIN_KEY_COUNT_MAX or byte_count > JOIN_KEY_BYTES_MAX:
+            return None
+        return create_join_keys(*session.fetch_row(format_key_list_sql("FROM keys")))
+
+
+def export_queries(
+    request: ComputeRequest, files: dict[str, io.FileIO]
+) -> tuple[dict[str, Segment], StepSummaries]:
+    """Write each query's output for a contract function, as an Arrow IPC stream."""
+    writers = {name: ChecksumWriter(file) for name, file in files.items()}
+    with _open_job(request) as (session, steps):
+        for query in request.plan.queries:
+            # A function can return any row that it reads, so its inputs must meet the group size.
+            sql = check_group_size(session, query, request.conditions)
+            with (
+                session.export_query(sql, query.columns) as (schema, batches),
+                io.BufferedWriter(writers[query.name]) as sink,
+                pyarrow.ipc.new_stream(sink, schema) as writer,
+            ):
+                for batch in batches:
+                    writer.write_batch(batch)
+        return {name: item.create_segment() for name, item in writers.items()}, steps
+
+
+def store_function_output(
+    file: io.FileIO, conditions: Conditions, memory_bytes: int, target: ObjectFile
+) -> ObjectSummary:
+    """Validate what a function wrote, check the conditions on it, and encrypt it."""
+    try:
+        data = pyarrow.py_buffer(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+        reader = open_untrusted_stream(data)
+        batches = list(reader)
+        for batch in batches:
+            validate_batch(batch)
+            for column in batch.columns:
+                check_values(column)
+    except (ValueError, OSError, pyarrow.ArrowException):
+        raise RefusedError(
+            RefusalReason.EXECUTION_FAILED, None, "the function's output is not valid Arrow"
+        ) from None
+    schema = pyarrow.schema(map(remove_metadata, reader.schema))
+    with open_session({}, 1, memory_bytes) as session:
+        if conditions.post:
+            table = pyarrow.Table.from_batches(batches, reader.schema)
+            table = pyarrow.Table.from_arrays(table.columns, schema=schema)
+            table = table.rename_columns(deduplicate_names(schema.names))
+            session.add_source("result", create_table_source(table))
+            check_postconditions(session, conditions, table.num_rows)
+        return write_result(schema, batches, conditions, target)
+
+
+@contextlib.contextmanager
+def verify_inputs_afterwards(request: ComputeRequest) -> Iterator[None]:
+    """Replace the body's result or error by `CorruptFileError` if a staged input is corrupt.
+
+    An earlier check would not do: the kernel may read a mapped page from the disk at any time.
+    """
+    try:
+        yield
+    finally:
+        verify_files([part.data for part in request.inputs])
+
+
+def verify_files(files: list[SegmentFile]) -> None:
+    for data in files:
+        verify_segments(data)
+
+
+def _get_result_query(request: ComputeRequest) -> Query:
+    return next(query for query in request.plan.queries if query.name == RESULT_QUERY)
+
+
+@contextlib.contextmanager
+def open_job_session(
+    request: ComputeRequest, statements: Iterable[str], values: Mapping[str, object] = {}
+) -> Iterator[Session]:
+    """Yield an empty session for `statements`. `values` are bound besides the parameters."""
+    parameters = database.get_parameter_values(request.parameters) | {
+        MIN_GROUP_SIZE_PARAMETER: request.conditions.min_group_size or 1,
+        MIN_RESULT_GROUP_SIZE_PARAMETER: request.conditions.min_result_group_size,
+        STRICT_GROUPS_PARAMETER: request.conditions.strict_groups,
+        **values,
+    }
+    thread_count = _choose_thread_count(_estimate_row_count(request), request.memory_bytes)
+    thread_count = min(thread_count, request.thread_count_max or thread_count)
+    if any("POSITIONAL JOIN" in sql for sql in statements):
+        thread_count = 1  # Several threads interleave the branches of a union on its left side
+    with open_session(parameters, thread_count, request.memory_bytes) as session:
+        yield session
+    # After a failure the node kills this worker and deletes the directory.
+    for path in _spill_directory.iterdir():
+        path.unlink()
+
+
+@contextlib.contextmanager
+def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]]:
+    """Yield a session with the plan's fragments, reused steps and steps, if its groups pass."""
+    # DuckDB hashes the table that a recursion joins, and cannot spill that. So the retry after an
+    # out-of-memory error hashes the working table instead, and scans the other in each iteration.
+    has_recursion = any(RECURSION_PREFIX in query.sql for query in request.plan.queries)
+    optimizers = "build_side_probe_side" if has_recursion and request.thread_count_max == 1 else ""
+    statements = [query.sql for query in request.plan.queries]
+    statements += [step.sql for step in request.plan.steps]
+    with (
+        verify_inputs_afterwards(request),
+        database.disable_optimizers(optimizers),
+        database.disable_optimizers(EAGER_REWRITES if request.avoids_eager_rewrites else ""),
+        open_job_session(request, statements) as session,
+    ):
+        session.copies_sources = any(query.has_join_cycle for query in request.plan.queries)
+        for reused_step in request.plan.reused_steps:
+            add_reused_step(session, request, reused_step)
+        add_staged_sources(session, request)
+        run_group_checks(session, request.plan.queries, request.conditions)
+        yield session, save_steps(session, request, request.plan.steps, request.steps)
+
+
+def add_reused_step(
+    session: Session, request: ComputeRequest, step: ReusedStep, share: slice = _ALL_GROUPS
+) -> None:
+    source = open_saved_step(request.saved_steps[step.name], session.prefetcher, share)
+    session.add_source(f"{step.name}_saved", source)
+    session.add_view(
+        step.name,
+        f"WITH saved_step AS (FROM {quote_identifier(f'{step.name}_saved')}) "
+        f"SELECT * FROM (\n{step.sql}\n)",
+    )
+
+
+def save_steps(
+    session: Session,
+    request: ComputeRequest,
+    steps: Sequence[Step],
+    targets: Mapping[str, list[ObjectFile]],
+) -> StepSummaries:
+    """Write each of `steps` to its stripes, and add it to `session`."""
+    summaries, expected_bytes = {}, _estimate_row_count(request) * _STEP_BYTES_PER_INPUT_ROW
+    for step in steps:
+        stripes = targets[step.name]
+        reader = session.open_reader(step.sql, step.columns, is_lossless=True)
+        summaries[step.name] = write_saved_step(reader, stripes, session.executor, expected_bytes)
+        session.add_source(step.name, open_saved_step([stripes], session.prefetcher), step.columns)
+    return summaries
+
+
+def _estimate_row_count(request: ComputeRequest) -> int:
+    row_count = sum(segment.row_count for part in request.inputs for segment in part.data.segments)
+    for stripes in chain(*request.saved_steps.values()):
+        row_count += sum(stripe.byte_count for stripe in stripes) // _SAVED_STEP_BYTES_PER_ROW
+    return row_count
+
+
+def _choose_thread_count(row_count: int, memory_bytes: int) -> int:
+    if row_count < _SINGLE_THREAD_ROW_COUNT_MAX:
+        return 1  # With a second thread, such jobs use more CPU time and finish later
+    # A power of two, because a change of the thread count restarts DuckDB's threads.
+    thread_count = 2 << (row_count // (2 * _ROWS_PER_THREAD)).bit_length()
+    memory_limit = max(1, memory_bytes // _MEMORY_BYTES_PER_THREAD)
+    return min(thread_count, memory_limit, _thread_count_max)

@@ -1,0 +1,1 @@
+"""Obtains a run's inputs from their owners."""

@@ -1,0 +1,293 @@
+"""Pulls an attempt's fragments from their owners."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from functools import partial
+
+from consentry.consent.messages import InputRequest, ReleaseRequest
+from consentry.consent.permits.attempts import Attempts, MemberUnavailableError
+from consentry.consent.resources import Resources
+from consentry.escrow.attempts import Execution
+from consentry.escrow.fetch.cell_pulls import CellPuller
+from consentry.escrow.fetch.encrypted_requests import encrypt_request
+from consentry.escrow.fetch.join_keys import KeySender, KeySet
+from consentry.escrow.fetch.part_ranges import (
+    OwnerEstimate,
+    check_estimates,
+    divide_requests,
+    get_stream_count_max,
+)
+from consentry.escrow.fetch.stream_hedging import pull_from_replicas, pull_stripes
+from consentry.escrow.store.retained_inputs import RetainedInputs
+from consentry.ir.plan import Fragment, LocalJoin
+from consentry.model.encoding import encode
+from consentry.model.errors import DiskWriteError, SpoolWriteError, UnavailableError
+from consentry.model.identity import NodeId
+from consentry.runtime.tasks import gather_or_cancel, wait_for_first
+from consentry.transport.hedging import rank_from_node
+from consentry.workers.interface import InputEstimate, StagedInput, StagedPart, StagedStream
+
+_LARGE_STREAM_BYTES_MIN = 16 << 20
+_ESTIMATE_DELAY_SECONDS = 0.05  # For the other owners' estimates, which show a large run
+_SHARE_COUNT_MAX = 16  # A smaller share of the limit would cost small runs a second round
+_UNANNOUNCED_BYTES_MAX = 64 << 20
+
+# Receives the expected Arrow size of each fragment over all owners, and the estimates of the rows
+# that are not staged yet. Returns the (owner, fragment name) pairs that it will pull itself.
+EstimateObserver = Callable[
+    [Mapping[str, int], Sequence[OwnerEstimate]], Awaitable[Collection[tuple[str, str]]]
+]
+
+
+async def pull_from_owner(
+    resources: Resources,
+    nodes: Sequence[NodeId],
+    pull: Callable[[NodeId, asyncio.Event], Awaitable[StagedStream]],
+    offset: int = 0,
+    *,
+    is_spooled: bool = False,
+    lagging: asyncio.Event | None = None,
+) -> StagedStream:
+    """Like `pull_from_replicas`, with the errors on which a run's driver acts."""
+    spool_errors: dict[NodeId, SpoolWriteError] = {}
+
+    async def pull_from_node(node: NodeId, stalled: asyncio.Event) -> StagedStream | DiskWriteError:
+        if node in spool_errors:  # Each request would be another release.
+            raise spool_errors[node]
+        try:
+            return await pull(node, stalled)
+        except SpoolWriteError as error:
+            spool_errors[node] = error
+            raise
+        except DiskWriteError as error:  # Returned, so that no other replica is tried
+            return error
+
+    try:
+        stream = await pull_from_replicas(
+            resources, nodes, pull_from_node, offset, is_spooled=is_spooled, lagging=lagging
+        )
+    except UnavailableError as error:
+        is_majority_full = len(spool_errors) > len(nodes) // 2
+        cause = next(iter(spool_errors.values())) if is_majority_full else None
+        raise MemberUnavailableError(str(error), nodes[0].member) from cause
+    if isinstance(stream, DiskWriteError):
+        raise stream
+    return stream
+
+
+class Stager:
+    def __init__(
+        self,
+        resources: Resources,
+        attempts: Attempts,
+        key_sender: KeySender,
+        retained: RetainedInputs,
+        large_bytes: int,
+    ) -> None:
+        """Inputs that may exceed `large_bytes` together wait until every owner has answered."""
+        self._resources = resources
+        self._attempts = attempts
+        self._key_sender = key_sender
+        self._retained = retained
+        self._large_bytes = large_bytes
+
+    async def run_staging(
+        self, execution: Execution, operation: Callable[["Staging"], Awaitable[None]]
+    ) -> list[StagedInput]:
+        """Return what `operation` stages, by owner, or raise once an approver is unavailable."""
+        staging = Staging(
+            self._resources, self._key_sender, self._retained, execution, self._large_bytes
+        )
+        await wait_for_first([operation(staging), self._attempts.watch_approvers(execution.held)])
+        return staging.list_inputs()
+
+
+class Staging:
+    """Asks one node of each owner, which sends either the rows or estimates and stripes."""
+
+    def __init__(
+        self,
+        resources: Resources,
+        key_sender: KeySender,
+        retained: RetainedInputs,
+        execution: Execution,
+        large_bytes: int,
+    ) -> None:
+        self._retained = retained
+        self.execution = execution
+        self._resources = resources
+        self._key_sender = key_sender
+        self._large_bytes = large_bytes
+        self._permit_set = encode(execution.held.permit_set)
+        self._key_sets: Mapping[str, KeySet] = {}
+        self._follows_key_check = False
+        self._round_index = 0
+        self._estimated_bytes = 0
+        self._pending: list[OwnerEstimate] = []  # Estimated, and not pulled yet
+        # By owner, then by fragment name, round and first part
+        self._parts: dict[str, dict[tuple[str, int, int], StagedPart]] = {
+            owner: {} for owner in execution.entry.contract.owners
+        }
+
+    def list_inputs(self) -> list[StagedInput]:
+        """Return the staged rows, by owner and in table order."""
+        return [
+            StagedInput(key[0], owner, parts[key])
+            for owner, parts in self._parts.items()
+            for key in sorted(parts)
+        ]
+
+    async def log_key_checks(self, joins: Sequence[LocalJoin]) -> None:
+        if joins:
+            await self._key_sender.log_checks(self.execution, joins)
+
+    async def stage_small_inputs(
+        self,
+        fragments: Sequence[Fragment],
+        key_sets: Mapping[str, KeySet] = {},
+        matched_names: Collection[str] | None = None,
+    ) -> None:
+        """Stage `fragments` from each owner that has few rows. The others become pending.
+
+        `key_sets` narrow the fragments by whose names they are indexed, and each owner's own keys
+        narrow those of `matched_names`, which is None unless it is the outcome of key checks.
+        """
+        self._key_sets, self._round_index = key_sets, self._round_index + 1
+        self._follows_key_check = matched_names is not None
+
+        def create_request(name: str) -> InputRequest:
+            if (key_set := key_sets.get(name)) is not None:
+                return InputRequest(name, keys=key_set.keys, is_first_hop=key_set.is_first_hop)
+            return InputRequest(name, is_matched=name in (matched_names or ()))
+
+        await gather_or_cancel(
+            self._ask_owner(
+                owner, [create_request(f.name) for f in fragments if f.owner in (None, owner)]
+            )
+            for owner in self._parts
+        )
+
+    async def stage_moderate_inputs(self) -> bool:
+        """Stage the pending inputs unless they are large together. Return whether none is left."""
+        if sum(item.byte_count for item in self._pending) <= self._large_bytes:
+            await self.stage_large_inputs(None)
+        return not self._pending
+
+    async def stage_large_inputs(self, observer: EstimateObserver | None) -> None:
+        """Stage the pending inputs that `observer` does not take. Its error ends the staging."""
+        large, self._pending = sorted(self._pending, key=lambda item: item.owner), []
+        if not large:
+            return
+        fragment_bytes = self._sum_fragment_bytes(large)
+        omitted = await observer(fragment_bytes, large) if observer else ()
+        large = [rest for item in large if (rest := item.omit_inputs(omitted)).inputs]
+        total_bytes = fragment_bytes.total()
+        await gather_or_cancel(
+            self._pull_stripes(item, get_stream_count_max(item.byte_count, total_bytes))
+            for item in large
+        )
+
+    def discard_fragments(self, fragments: Sequence[Fragment]) -> None:
+        names = {fragment.name for fragment in fragments}
+        omitted = {(owner, name) for owner in self._parts for name in names}
+        self._pending = [rest for e in self._pending if (rest := e.omit_inputs(omitted)).inputs]
+        for parts in self._parts.values():
+            discarded = [parts.pop(key) for key in list(parts) if key[0] in names]
+            self.execution.workspace.delete_parts(discarded)
+
+    async def _ask_owner(self, owner: str, inputs: Sequence[InputRequest]) -> None:
+        if not inputs:
+            return
+        byte_count_max = self._large_bytes // min(len(self._parts), _SHARE_COUNT_MAX)
+        unannounced_bytes_max = min(byte_count_max, _UNANNOUNCED_BYTES_MAX)
+        if estimates := await self._pull_stream(owner, inputs, unannounced_bytes_max):
+            answer = OwnerEstimate(owner, inputs, estimates)
+            self._estimated_bytes += answer.byte_count
+            if answer.byte_count > byte_count_max and await self._may_be_large():
+                self._pending.append(answer)
+            else:
+                await self._pull_stripes(answer, self._count_nodes(owner))
+
+    async def _may_be_large(self) -> bool:
+        """If not, an owner's stripes need not wait until every other owner has sent its rows."""
+        if self._estimated_bytes <= self._large_bytes // 2:
+            await asyncio.sleep(_ESTIMATE_DELAY_SECONDS)
+        return self._estimated_bytes > self._large_bytes // 2
+
+    def _sum_fragment_bytes(self, large: Sequence[OwnerEstimate]) -> Counter[str]:
+        fragment_bytes: Counter[str] = Counter()
+        for parts in self._parts.values():
+            for (name, _, _), part in parts.items():
+                fragment_bytes[name] += part.byte_count
+        for answer in large:
+            for request, estimate in zip(answer.inputs, answer.estimates, strict=True):
+                fragment_bytes[request.fragment_name] += estimate.size_class
+        return fragment_bytes
+
+    async def _pull_stripes(self, answer: OwnerEstimate, stream_count_max: int) -> None:
+        streams = divide_requests(answer.inputs, answer.estimates, stream_count_max)
+        is_large = answer.byte_count >= _LARGE_STREAM_BYTES_MIN * len(streams)
+        # Runs with few stripes must not all meet on the same replicas.
+        offset = self._resources.environment.random.randrange(self._count_nodes(answer.owner))
+        pulls = [
+            partial(self._pull_stream, answer.owner, inputs, None, offset + index, is_large)
+            for index, inputs in enumerate(streams)
+        ]
+        if answer.byte_count > self._large_bytes:  # Too long to start again
+            await gather_or_cancel(pull() for pull in pulls)
+        else:
+            await pull_stripes(pulls)
+
+    async def _pull_stream(
+        self,
+        owner: str,
+        inputs: Sequence[InputRequest],
+        unannounced_bytes_max: int | None,
+        node_offset: int = 0,
+        is_large: bool = False,
+        lagging: asyncio.Event | None = None,
+    ) -> Sequence[InputEstimate]:
+        """Stage `inputs` from any replica, or return the estimates that it sends instead."""
+        puller = CellPuller(self._resources, self._retained, self.execution, owner)
+        pull = partial(self._pull_from_owner, owner, node_offset, is_large, lagging)
+        stream = await puller.pull_stream(inputs, unannounced_bytes_max, pull)
+        for item, part in zip(inputs, stream.parts, strict=False):
+            self._parts[owner][item.fragment_name, self._round_index, item.stripe.start] = part
+        return stream.estimates
+
+    async def _pull_from_owner(
+        self,
+        owner: str,
+        node_offset: int,
+        is_large: bool,
+        lagging: asyncio.Event | None,
+        inputs: Sequence[InputRequest],
+        unannounced_bytes_max: int | None,
+    ) -> StagedStream:
+        execution, transport = self.execution, self._resources.transport
+        request = ReleaseRequest(self._permit_set, tuple(inputs), unannounced_bytes_max)
+        key_sets = [self._key_sets[item.fragment_name] for item in inputs if item.keys]
+
+        async def pull_from_node(node: NodeId, stalled: asyncio.Event) -> StagedStream:
+            if self._follows_key_check:
+                payload = await encrypt_request(transport, node, request, stalled)
+            else:
+                payload = encode(request)
+            pull = partial(execution.workspace.pull, node, payload, len(inputs), is_large, stalled)
+            if key_sets:
+                stream = await self._key_sender.send_keys(execution, key_sets, node, pull)
+            else:
+                stream = await pull()
+            if stream.estimates and unannounced_bytes_max is None:
+                raise UnavailableError(f"{node} sent an estimate instead of a stripe")
+            check_estimates(stream.estimates, self._count_nodes(owner))
+            return stream
+
+        nodes = rank_from_node(transport, execution.held.approvers[owner])
+        return await pull_from_owner(
+            self._resources, nodes, pull_from_node, node_offset, lagging=lagging
+        )
+
+    def _count_nodes(self, owner: str) -> int:
+        return len(self._resources.transport.rank_nodes(owner))

@@ -1,0 +1,123 @@
+"""Sends a contract's declared join keys to owners, as logged releases that a fence can stop."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass
+from functools import partial
+
+from consentry.consent.permits.releases import OpenRelease, ReleaseLog
+from consentry.consent.resources import Resources
+from consentry.escrow.attempts import Execution
+from consentry.escrow.fetch.key_check_log import log_key_checks
+from consentry.ir.plan import KeyFlow, LocalJoin, Plan
+from consentry.model.errors import RefusedError
+from consentry.model.identity import NodeId
+from consentry.protocol.releasing import JoinKeyContent
+from consentry.runtime.timings import enter_phase
+from consentry.wire.contract import Conditions
+from consentry.wire.records import ReleaseClosure, ReleaseRecord
+from consentry.workers.interface import Job, JoinKeys, StagedInput, StagedStream
+
+
+@dataclass(frozen=True, slots=True)
+class KeySet:
+    flows: Sequence[KeyFlow]  # Of one target: one for each column behind the keys
+    keys: JoinKeys
+    is_first_hop: bool = False
+
+
+def list_key_flows(execution: Execution, plan: Plan) -> Sequence[KeyFlow]:
+    """Return none under a minimum group size, since a key is a value of a single row."""
+    return plan.key_flows if execution.conditions.allows_single_values else ()
+
+
+async def collect_keys(
+    execution: Execution, plan: Plan, inputs: Sequence[StagedInput], memory_bytes: int
+) -> JoinKeys | None:
+    """Return None if the keys are too many or their job fails. `inputs` cover its fragments."""
+    contract, names = execution.entry.contract, [fragment.name for fragment in plan.fragments]
+    job = Job(
+        plan=plan,
+        parameters=contract.parameters,
+        function=None,
+        conditions=Conditions(),
+        inputs=tuple(item for item in inputs if item.fragment_name in names),
+        saved_steps={},
+        memory_bytes=memory_bytes,
+    )
+    try:
+        return await execution.workspace.collect_keys(job)
+    except RefusedError:  # As for lack of memory. The run's own job does not depend on these keys.
+        return None
+    finally:
+        enter_phase("transfer")
+
+
+class KeySender:
+    def __init__(self, resources: Resources, releases: ReleaseLog) -> None:
+        self._resources = resources
+        self._releases = releases
+
+    async def log_checks(self, execution: Execution, joins: Sequence[LocalJoin]) -> None:
+        await log_key_checks(self._resources, self._releases, execution, joins)
+
+    async def send_keys(
+        self,
+        execution: Execution,
+        key_sets: Sequence[KeySet],
+        node: NodeId,
+        pull: Callable[[], Awaitable[StagedStream]],
+    ) -> StagedStream:
+        """Log the release of `key_sets` to `node`, then call `pull`, whose request has them."""
+        # A cancelled pull returns before its connection is reset, too early to close the release.
+        task = self._resources.tasks.start(self._release_keys(execution, key_sets, node, pull))
+        return await asyncio.shield(task)
+
+    async def _release_keys(
+        self,
+        execution: Execution,
+        key_sets: Sequence[KeySet],
+        node: NodeId,
+        pull: Callable[[], Awaitable[StagedStream]],
+    ) -> StagedStream:
+        held = execution.held
+        is_started = is_complete = has_ended = False
+
+        async def stop_stream(key_set: KeySet, is_received: bool) -> ReleaseClosure:
+            if not has_ended:
+                await held.stop()
+            return ReleaseClosure(len(key_set.keys.data) if is_started else 0, is_complete)
+
+        entry, plan, releases, guard = execution.entry, execution.plan, [], []
+        stream_id = self._resources.environment.create_id()
+        for key_set, flow in ((item, flow) for item in key_sets for flow in item.flows):
+            content = JoinKeyContent(entry.contract_id, entry.contract, plan, flow)
+            guard += await self._releases.check_release(content, node, held.attempt, held.permits)
+            record = self._create_record(execution, flow, node, stream_id)
+            releases.append(OpenRelease(record, partial(stop_stream, key_set)))
+        keys = await self._releases.open_releases(releases, held.permit_set, guard)
+        is_started = True
+        try:
+            stream = await pull()
+            is_complete = True
+            return stream
+        finally:
+            has_ended = True
+            await self._releases.close_releases(keys)
+
+    def _create_record(
+        self, execution: Execution, flow: KeyFlow, node: NodeId, stream_id: str
+    ) -> ReleaseRecord:
+        held, source = execution.held, execution.plan.plan.get_fragment(flow.source_fragment)
+        return ReleaseRecord(
+            kind="join_keys",
+            contract_id=held.attempt.contract_id,
+            run_id=held.attempt.run_id,
+            attempt_id=held.attempt_id,
+            sender=self._resources.environment.node,
+            destination=node,
+            table=source.table,
+            columns=(flow.source_column.name,),
+            row_filter=source.row_filter,
+            stream_id=stream_id,
+        )

@@ -1,0 +1,90 @@
+"""Divides the inputs that an owner has estimated into one request for each of its replicas."""
+
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Collection, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from consentry.consent.messages import InputRequest, Stripe
+from consentry.model.encoding import compute_digest
+from consentry.model.errors import UnavailableError
+from consentry.workers.interface import InputEstimate
+
+# Far more streams overflow the queue of the node's link, which then loses control messages.
+_STREAM_COUNT_TARGET = 32
+_SIZE_CLASS_MAX = 1 << 50
+
+
+@dataclass(frozen=True, slots=True)
+class OwnerEstimate:
+    owner: str
+    inputs: Sequence[InputRequest]
+    estimates: Sequence[InputEstimate]
+
+    @property
+    def byte_count(self) -> int:
+        return sum(item.size_class for item in self.estimates)
+
+    def omit_inputs(self, omitted: Collection[tuple[str, str]]) -> "OwnerEstimate":
+        """`omitted` has pairs of an owner and a fragment name."""
+        pairs = zip(self.inputs, self.estimates, strict=True)
+        kept = [pair for pair in pairs if (self.owner, pair[0].fragment_name) not in omitted]
+        return OwnerEstimate(self.owner, [pair[0] for pair in kept], [pair[1] for pair in kept])
+
+
+def check_estimates(estimates: Sequence[InputEstimate], node_count: int) -> None:
+    """Stripes cover a snapshot exactly once only if their starts increase."""
+    for estimate in estimates:
+        starts = (0, *estimate.stripe_starts)
+        is_increasing = all(first < second for first, second in itertools.pairwise(starts))
+        is_bounded = len(starts) <= node_count and 0 < estimate.size_class <= _SIZE_CLASS_MAX
+        are_distinct = len(set(estimate.part_ids)) == len(estimate.part_ids)
+        if not (is_increasing and is_bounded and are_distinct):
+            raise UnavailableError(f"the owner sent an invalid estimate: {estimate}")
+
+
+def get_stream_count_max(owner_bytes: int, total_bytes: int) -> int:
+    """Return an owner's share of a large run's streams, so that all owners finish together."""
+    return math.ceil(_STREAM_COUNT_TARGET * owner_bytes / total_bytes)
+
+
+def divide_requests(
+    inputs: Sequence[InputRequest], estimates: Sequence[InputEstimate], stream_count_max: int
+) -> list[list[InputRequest]]:
+    """Return the inputs of each stream. Together they have every stripe of `inputs` once."""
+    stripes = [list_stripes(item, stream_count_max) for item in estimates]
+    streams: list[list[InputRequest]] = [[] for _ in range(max(map(len, stripes)))]
+    stream_cycle = itertools.cycle(streams)
+    for request, input_stripes in zip(inputs, stripes, strict=True):
+        for stripe in input_stripes:
+            next(stream_cycle).append(replace(request, stripe=stripe))
+    return streams
+
+
+def list_stripes(estimate: InputEstimate, count_max: int) -> list[Stripe]:
+    all_starts, size_class = (0, *estimate.stripe_starts), estimate.size_class
+    count = min(len(all_starts), count_max)
+    if part_ids := estimate.part_ids:
+        count = min(count, len(part_ids))
+        starts = [index * len(part_ids) // count for index in range(count + 1)]
+        return [
+            Stripe(start, end, count, size_class, part_ids[start:end])
+            for start, end in itertools.pairwise(starts)
+        ]
+    chosen = [all_starts[index * len(all_starts) // count] for index in range(count)]
+    ends = [*chosen[1:], None]
+    return [Stripe(*bounds, count, size_class) for bounds in zip(chosen, ends, strict=True)]
+
+
+def list_shares(estimate: InputEstimate, node_count: int) -> dict[int, Stripe]:
+    """Return the parts of `estimate` by the index of their home node, which never changes."""
+    shares = defaultdict(list)
+    for part_id in estimate.part_ids:
+        shares[int(compute_digest(part_id)[:8], 16) % node_count].append(part_id)
+    return {
+        index: Stripe(0, None, len(shares), estimate.size_class, tuple(part_ids))
+        for index, part_ids in shares.items()
+    }

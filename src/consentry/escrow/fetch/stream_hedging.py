@@ -1,0 +1,103 @@
+"""Pulls one stream from any replica of a member, and moves on from one that delivers nothing."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from typing import NoReturn, TypeVar
+
+from consentry.consent.resources import Resources
+from consentry.model.errors import UnavailableError
+from consentry.model.identity import NodeId
+from consentry.runtime.tasks import gather_or_cancel, wait_for_first
+from consentry.transport.hedging import hedge, wait_until_unreachable
+
+ResultT = TypeVar("ResultT")
+
+# Giving up discards what the attempt has staged from the other members.
+_TOTAL_STALL_SECONDS_MAX = 5.0
+_SPOOL_SILENCE_SECONDS = 1.5
+_LAG_SECONDS, _LAG_SHARE = 1.0, 0.1
+
+
+async def pull_stripes(pulls: Sequence[Callable[[asyncio.Event], Awaitable[object]]]) -> None:
+    """Run `pulls` at once, and set their event when some lag behind the majority.
+
+    Stripes have equal work, so a late one waits at a replica that is slower or busier.
+    """
+    loop, lagging, done_count = asyncio.get_running_loop(), asyncio.Event(), 0
+    started_at = loop.time()
+
+    async def run_pull(pull: Callable[[asyncio.Event], Awaitable[object]]) -> None:
+        nonlocal done_count
+        await pull(lagging)
+        done_count += 1
+        if done_count == len(pulls) // 2 + 1 < len(pulls):
+            loop.call_later(_LAG_SECONDS + _LAG_SHARE * (loop.time() - started_at), lagging.set)
+
+    await gather_or_cancel(map(run_pull, pulls))
+
+
+async def pull_from_replicas(
+    resources: Resources,
+    nodes: Sequence[NodeId],
+    pull: Callable[[NodeId, asyncio.Event], Awaitable[ResultT]],
+    offset: int = 0,
+    *,
+    is_spooled: bool = False,
+    lagging: asyncio.Event | None = None,
+    stall_timeout_seconds: float = _TOTAL_STALL_SECONDS_MAX,
+) -> ResultT:
+    """Call `pull` with the healthy one of `nodes` at `offset`, and with the next on each stall.
+
+    `pull` passes its event to `Workspace.pull`. Each call is a request of its own, which the sender
+    checks and logs. Raises `UnavailableError` once all of `nodes` have failed or stalled.
+
+    With `is_spooled`, the first of `nodes` has the rows ready, and any other would have to scan a
+    whole stripe. It is then always asked first, and a late ping does not count against it.
+    Once `lagging` is set, the second node starts even if the first makes progress.
+    """
+    transport, member = resources.transport, nodes[0].member
+    stalls = {node: asyncio.Event() for node in nodes}
+    has_stalled = asyncio.Event()
+
+    async def pull_from_node(node: NodeId) -> ResultT:
+        stalls[node].clear()
+        try:
+            return await pull(node, stalls[node])
+        finally:
+            stalls[node].set()
+
+    async def wait_until_stalled(node: NodeId) -> None:
+        events = [stalls[node], lagging] if lagging and node == ranked[0] else [stalls[node]]
+        await wait_for_first([event.wait() for event in events])
+        has_stalled.set()
+
+    async def wait_for_total_stall() -> None:
+        while True:
+            await gather_or_cancel(event.wait() for event in stalls.values())
+            await asyncio.sleep(stall_timeout_seconds)
+            if all(event.is_set() for event in stalls.values()):
+                return
+
+    async def watch_member() -> NoReturn:
+        if len(nodes) == 1:  # `hedge` watches a node only if another can follow it.
+            await wait_for_total_stall()
+        else:
+            await has_stalled.wait()
+            await wait_for_first([wait_for_total_stall(), wait_until_unreachable(transport, nodes)])
+        raise UnavailableError(f"no node of {member} delivers the stream")
+
+    ranked = nodes if is_spooled else _rank_nodes(resources, nodes, offset)
+    silence_seconds = is_spooled * _SPOOL_SILENCE_SECONDS
+    pulling = hedge(transport, ranked, pull_from_node, wait_until_stalled, silence_seconds)
+    return await wait_for_first([pulling, watch_member()])
+
+
+def _rank_nodes(resources: Resources, nodes: Sequence[NodeId], offset: int) -> list[NodeId]:
+    avoided = [
+        node
+        for node in nodes
+        if resources.transport.is_suspected(node) or resources.engine.is_path_stalled(node)
+    ]
+    healthy = [node for node in nodes if node not in avoided]
+    start = offset % max(len(healthy), 1)
+    return healthy[start:] + healthy[:start] + avoided

@@ -1,0 +1,1 @@
+"""What an escrow stores: results, saved steps and retained inputs."""

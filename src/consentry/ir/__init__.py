@@ -1,0 +1,1 @@
+"""The typed forms of a query: expressions, relations, plans and stages."""

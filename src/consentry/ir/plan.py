@@ -1,0 +1,311 @@
+"""The planner's input and output. A plan is independent of the owner list and parameter values.
+
+No contract stores a plan: each party derives it. `model.flows` has what officers approve.
+"""
+
+from typing import Literal
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from consentry.model.sql import quote_identifier
+
+OWNER_COLUMN_NAME = "_owner"
+ColumnUse = Literal["join", "filter", "group", "aggregate", "output"]
+
+STAGED_ROW_ID = "__consentry_row"  # A unique BIGINT column that the escrow adds to a fragment
+GROUP_SIZE = "__consentry_size"
+MIN_GROUP_SIZE_PARAMETER = "_min_group_size"  # The escrow binds it to the strictest condition
+RESULT_QUERY = "sql"  # Name of the query that comes from the contract's `sql` field
+JOIN_KEYS_RELATION = "join_keys"  # What an owner calls the keys that it receives
+JOIN_KEY_COUNT_MAX = 1_000_000  # With more keys, none is sent and owners release the whole fragment
+
+
+class Column(Struct, frozen=True):
+    name: str
+    type: str  # DuckDB type name
+
+
+class Parameter(Struct, frozen=True):
+    """A bound value. `value` is JSON; DuckDB casts it to `type`."""
+
+    name: str
+    type: str
+    value: str
+
+
+class TableSchema(Struct, frozen=True, omit_defaults=True):
+    """A table as SQL names it. `owner` is None for `alliance.<table>`."""
+
+    owner: str | None
+    table: str
+    columns: tuple[Column, ...]
+    subject: str | None = None  # Column whose distinct values define a group's size
+
+
+class GroupGuard(Struct, frozen=True, omit_defaults=True):
+    """Makes the plan measure groups as an owner's `min_group_size` requires."""
+
+    tables: tuple[tuple[str | None, str], ...]  # (owner, table) pairs that have such a limit
+    # Owners that request or receive the result. Their rows do not count for another owner.
+    uncounted_members: tuple[str, ...] = ()
+    omits_small_groups: bool = False
+
+
+class PlanRequest(Struct, frozen=True, omit_defaults=True):
+    """Everything that determines a plan. It is also the memoization key."""
+
+    queries: tuple[tuple[str, str], ...]  # (name, SELECT statement)
+    tables: tuple[TableSchema, ...]  # Exactly the tables that `queries` reference
+    parameter_types: tuple[tuple[str, str], ...] = ()  # (name, DuckDB type)
+    saved_steps: tuple[str, ...] = ()  # CTE names
+    shared_join_keys: tuple[str, ...] = ()  # `[owner.]table.column`
+    group_guard: GroupGuard | None = None
+
+
+class FormRequest(Struct, frozen=True):
+    """Asks whether a computation is in a form that one owner's rules may approve."""
+
+    request: PlanRequest
+    parameters: tuple[Parameter, ...]
+    tables: tuple[tuple[str | None, str], ...]  # (owner, table) pairs that the owner limits
+    interested_owners: tuple[str, ...]  # The other owners that request or receive the result
+    join_columns: tuple[tuple[str, str], ...] = ()  # (table, column) pairs that list the use `join`
+    aggregate_only_columns: tuple[tuple[str, str], ...] = ()  # Pairs that allow only that use
+    secret_subjects: tuple[tuple[str, str], ...] = ()  # Subjects that allow at most that use
+
+
+class FilterTerm(Struct, frozen=True):
+    """A conjunct of a fragment's row filter."""
+
+    text: str  # Readable; a disjunction is in parentheses
+    columns: tuple[str, ...]  # The table columns that it reads
+
+
+class Fragment(Struct, frozen=True, omit_defaults=True):
+    """What leaves an owner. `owner` is None if every owner releases this fragment."""
+
+    name: str  # Relation name in the escrow: the union over owners, plus `_owner` if owner is None
+    owner: str | None
+    table: str
+    sql: str  # SELECT over the relation `source`; may use contract parameters and `$_owner`
+    columns: tuple[Column, ...]  # Output of `sql`
+    source_columns: tuple[str, ...]  # Table columns whose values or aggregates leave the owner
+    count_sql: str = ""  # Counts the rows of `source` that pass the row filter
+    row_filter: str | None = None  # Readable form of the WHERE clause of `sql`
+    # Readable partial aggregates. If present, `sql` may run on any split of the table's rows.
+    aggregates: tuple[str, ...] = ()
+    group_by: tuple[str, ...] = ()
+    filter_terms: tuple[FilterTerm, ...] = ()  # The conjuncts of `row_filter`
+    # `sql` also applies these, which drop only rows that cannot affect the result. Flows and
+    # `count_sql` ignore them.
+    inferred_terms: tuple[FilterTerm, ...] = ()
+    pruning_sql: str | None = None  # `count_sql` with `inferred_terms`, if there are any
+    # `sql` without duplicate rows, or rows past a LIMIT. The result is the same, unlike the sizes
+    # of its groups, so this replaces `sql` unless a condition has a minimum group size.
+    unmeasured_sql: str | None = None
+    is_unordered: bool = False  # The order of the rows cannot affect the result
+    # (column, unit) pairs. The result is the same if any value is truncated to that unit.
+    time_units: tuple[tuple[str, str], ...] = ()
+
+    @property
+    def truncated_sql(self) -> str:
+        """`sql` with `time_units` applied. Truncating the earliest TIMESTAMP would overflow."""
+        items = ", ".join(
+            f"coalesce(TRY(date_trunc('{unit}', {name})), {name}) AS {name}"
+            for column_name, unit in self.time_units
+            for name in [quote_identifier(column_name)]
+        )
+        return f"SELECT * REPLACE ({items}) FROM (\n{self.sql}\n)" if items else self.sql
+
+    @property
+    def is_grouped(self) -> bool:
+        """Whether one scan of many parts outputs fewer rows than a scan of each does."""
+        is_unmeasured = self.unmeasured_sql is not None and self.unmeasured_sql in self.sql
+        return bool(self.aggregates or self.group_by) or is_unmeasured
+
+
+def format_filtered_sql(sql: str, condition: str) -> str:
+    """Return a fragment's `sql` over only the rows of `source` that satisfy `condition`."""
+    return f"WITH source AS (SELECT * FROM source WHERE {condition}) SELECT * FROM ({sql})"
+
+
+class Step(Struct, frozen=True):
+    """A CTE that the escrow materializes and saves. Later steps and queries read it by `name`."""
+
+    name: str
+    label: str  # The CTE name in the contract
+    sql: str
+    columns: tuple[Column, ...]
+    tables: tuple[tuple[str | None, str], ...]  # (owner, table) pairs behind the step
+    descriptor: bytes  # Normalized subplan; opaque outside the planner
+
+
+class ReusedStep(Struct, frozen=True):
+    """A relation derived from a saved step, restricted to the plan's own flows."""
+
+    name: str
+    candidate_index: int  # Index into `ReuseRequest.candidates`
+    sql: str  # SELECT over the relation `saved_step`; may use contract parameters
+
+
+# DuckDB's first rewrite evaluates a correlated subquery for rows that no outer row selects. The
+# second evaluates an unused aggregate, on the NULLs that replace its unreleased columns.
+EAGER_REWRITES = "deliminator,grouping_sets"
+# Marks SQL that needs `top_n_window_elimination`, and whose values that rewrite cannot change.
+TOP_N_COMMENT = "/* __consentry_top_n */ "
+
+
+class Query(Struct, frozen=True, omit_defaults=True):
+    """A statement over fragments, reused steps and steps."""
+
+    name: str
+    sql: str
+    columns: tuple[Column, ...]
+    # With neither of these, output rows are not provably aggregates, and each is a group of 1.
+    # For an output without generated SQL: returns the smallest group size behind any row, or NULL.
+    group_size_sql: str | None = None
+    # Returns the output, with each row's group size or NULL in the added column `GROUP_SIZE`.
+    measured_sql: str | None = None
+    # Under a `GroupGuard`, in place of both: see `planner.group_checks`.
+    group_checks: tuple[str, ...] = ()
+    # `sql` is the author's text, with a correlated subquery or grouping sets: see `EAGER_REWRITES`.
+    has_eager_rewrite: bool = False
+    # DuckDB needs distinct counts to order such joins, so the job copies its inputs into tables.
+    has_join_cycle: bool = False
+
+
+class ColumnUsage(Struct, frozen=True):
+    owner: str | None
+    table: str
+    column: str
+    uses: tuple[ColumnUse, ...]
+
+
+class KeyFlow(Struct, frozen=True, omit_defaults=True):
+    """Join keys that the escrow sends to the owners of `target_fragment`, to narrow that fragment.
+
+    The result is the same if owners release the whole fragment. Keys that derive from several
+    columns have one flow for each, and these differ only in their source.
+    """
+
+    source_fragment: str
+    source_column: Column  # Its distinct non-NULL values, from all its owners, are the keys
+    target_fragment: str
+    target_column: str  # A column's name, or a readable expression
+    keys_sql: str  # At the escrow: SELECT over staged fragments, with the one column `key`
+    reduced_sql: str  # Replaces the target's `sql`; also reads `JOIN_KEYS_RELATION`
+    source_key: Column | None = None  # If the keys are values of an expression: its text and type
+    # Set if `keys_sql` reads the target too. The escrow then asks for these rows, and for those of
+    # `reduced_sql` with each hop's new keys, until there is none. No row is in two answers.
+    first_hop_sql: str | None = None
+    other_inputs: tuple[str, ...] = ()  # The fragments that `keys_sql` reads besides the source
+
+    @property
+    def key_type(self) -> str:
+        return (self.source_key or self.source_column).type
+
+
+class KeyCheck(Struct, frozen=True):
+    """Shows that no owner's source rows reference a target row that another owner would omit."""
+
+    proof: Fragment  # The target's keys
+    sql: str  # At the escrow: SELECT over the source and `proof`. A row is a counterexample
+    has_ranges: bool  # `proof` has only the lowest and highest keys
+
+
+class LocalJoin(Struct, frozen=True):
+    """Lets an owner omit the target's rows that none of its own rows of the source reference.
+
+    A fragment is the target of at most one, and a target is never a source.
+    """
+
+    source_fragment: str
+    source_key: Column  # A column or a readable expression
+    target_fragment: str
+    target_key: str
+    keys_sql: str  # At the owner: SELECT over the source's table, with the one column `key`
+    condition_sql: str  # On the target's table; reads those keys as `JOIN_KEYS_RELATION`
+    check: KeyCheck | None  # None if the query joins only rows of the same owner
+
+
+class SegmentFilter(Struct, frozen=True):
+    """A row of the target matters only if its value is a key. No key leaves the escrow."""
+
+    source_fragment: str
+    target_fragment: str
+    target_column: str
+    keys_sql: str  # At the escrow: SELECT over the source, with one column of the same type
+
+
+class KeySuggestion(Struct, frozen=True):
+    """Entries of `share_join_keys` that would probably narrow a fragment a lot."""
+
+    key_names: tuple[str, ...]
+    target_fragment: str
+    target_column: str
+
+
+class Plan(Struct, frozen=True, omit_defaults=True):
+    fragments: tuple[Fragment, ...]
+    queries: tuple[Query, ...]
+    column_usage: tuple[ColumnUsage, ...]
+    steps: tuple[Step, ...] = ()
+    reused_steps: tuple[ReusedStep, ...] = ()  # Only in the result of a `ReuseRequest`
+    key_flows: tuple[KeyFlow, ...] = ()  # Each after those whose targets its keys come from
+    local_joins: tuple[LocalJoin, ...] = ()
+    key_suggestions: tuple[KeySuggestion, ...] = ()
+    segment_filters: tuple[SegmentFilter, ...] = ()
+    # In lower case. The plan holds only for values that pass `Engine.check_parameter_values`.
+    checked_parameters: tuple[str, ...] = ()
+
+    @property
+    def proofs(self) -> list[Fragment]:
+        return [join.check.proof for join in self.local_joins if join.check is not None]
+
+    def get_fragment(self, name: str) -> Fragment:
+        return next(fragment for fragment in self.fragments if fragment.name == name)
+
+    def get_fragments(self, owner: str) -> list[Fragment]:
+        """Return the fragments of `owner`, which must be one of the contract's owners."""
+        return [fragment for fragment in self.fragments if fragment.owner in (None, owner)]
+
+    def apply_unmeasured_sql(self) -> "Plan":
+        """Return the plan that owners release from if no condition has a minimum group size."""
+        fragments = (replace(item, sql=item.unmeasured_sql or item.sql) for item in self.fragments)
+        return replace(self, fragments=tuple(fragments))
+
+    def create_key_plan(self, flow: KeyFlow) -> "Plan":
+        """Return the plan whose result is the keys of `flow`."""
+        query = Query(RESULT_QUERY, flow.keys_sql, (Column("key", flow.key_type),))
+        fragments = map(self.get_fragment, (flow.source_fragment, *flow.other_inputs))
+        return Plan(tuple(fragments), (query,), ())
+
+    def create_check_plan(self, join: LocalJoin) -> "Plan":
+        """Return the plan whose result is empty if the check of `join` passes."""
+        assert join.check is not None
+        query = Query(RESULT_QUERY, join.check.sql, (Column("key", "INTEGER"),))
+        return Plan((self.get_fragment(join.source_fragment), join.check.proof), (query,), ())
+
+
+class ContainedPlan(Struct, frozen=True):
+    """A plan that this member derived from a contract, and found to be within its flows."""
+
+    plan: Plan
+    plan_id: str  # Digest of `plan`, which each permit of an execution names
+
+
+class ReuseCandidate(Struct, frozen=True):
+    """A saved step whose owners, snapshots and reuse terms the escrow has already checked."""
+
+    step: Step
+    parameters: tuple[Parameter, ...]
+    has_same_owner_order: bool = True  # That order is the row order of `alliance.<table>`
+
+
+class ReuseRequest(Struct, frozen=True):
+    """Asks for a plan that reads saved steps and a subset of the base plan's fragments."""
+
+    request: PlanRequest
+    parameters: tuple[Parameter, ...]
+    candidates: tuple[ReuseCandidate, ...]

@@ -1,0 +1,1 @@
+"""Quorums, consensus, repair and recovery among the replicas."""

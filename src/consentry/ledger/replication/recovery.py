@@ -1,0 +1,234 @@
+"""Recovery at every boot: a node cannot tell from its own disk that the disk is old."""
+
+import asyncio
+import contextlib
+from dataclasses import dataclass
+
+from consentry.ledger.archive.reader import ArchiveFileError
+from consentry.ledger.clock import MemberClock
+from consentry.ledger.holds import HOLD_PREFIX, create_hold_record
+from consentry.ledger.interface import (
+    BOOT_PREFIX,
+    CLOSED_PREFIX,
+    Record,
+    VoidEvent,
+    get_next_void_key,
+)
+from consentry.ledger.messages import ReplicaState
+from consentry.ledger.replication.history import History
+from consentry.ledger.replication.log import LogClient, LogServer
+from consentry.ledger.replication.paxos import merge_registers
+from consentry.ledger.storage.store import Store
+from consentry.model.encoding import encode
+from consentry.model.errors import ConflictError, ConsentryError, UnavailableError
+from consentry.model.identity import NodeId
+from consentry.runtime.environment import Environment
+from consentry.wire.records import AUDIT_TOPIC, VOID_PREFIX
+
+# `waiver/<boot id>` lets that boot recover from any majority. It follows a `void/` record.
+WAIVER_PREFIX = "waiver/"
+_FIRST_RETRY_SECONDS = 0.02
+_RETRY_SECONDS_MAX = 1.0
+_JOIN_TIMEOUT_SECONDS = 3.0
+_CLOCK_TIMEOUT_SECONDS = 3.0
+
+
+@dataclass(frozen=True)
+class _Report:
+    """A peer's state at a time when the local store had all of its records."""
+
+    boot_id: str
+    state: ReplicaState
+
+
+async def _try_sample_clock(clock: MemberClock) -> bool:
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(_CLOCK_TIMEOUT_SECONDS):
+            await clock.wait_until_sampled()
+        return True
+    return False
+
+
+class Recovery:
+    def __init__(
+        self,
+        environment: Environment,
+        store: Store,
+        history: History,
+        server: LogServer,
+        clients: list[LogClient],
+    ) -> None:
+        self._environment = environment
+        self._store = store
+        self._history = history
+        self._server = server
+        self._clients = clients
+        self._majority = (len(clients) + 1) // 2 + 1
+        self._boot = Record(
+            BOOT_PREFIX + environment.boot_id, encode(environment.node), environment.get_time()
+        )
+        self._reports: dict[NodeId, _Report] = {}
+        self._is_finished = False
+        self._has_news = asyncio.Event()
+        self._wakeups = {client.node: asyncio.Event() for client in clients}
+
+    def get_unreached_nodes(self) -> tuple[NodeId, ...]:
+        return tuple(client.node for client in self._clients if client.node not in self._reports)
+
+    async def run(self) -> None:
+        """Return once the local store holds everything that this node may have acknowledged."""
+        while True:
+            try:
+                await self._server.record_boot(self._boot)
+                break
+            except UnavailableError:
+                await asyncio.sleep(_RETRY_SECONDS_MAX)
+        self._store.listeners.append(self._handle_record)
+        tasks = [asyncio.create_task(self._poll(client)) for client in self._clients]
+        try:
+            while not await self._try_finish():
+                await self._has_news.wait()
+                self._has_news.clear()
+        finally:
+            self._is_finished = True
+            self._store.listeners.remove(self._handle_record)
+            for task in tasks:
+                task.cancel()
+
+    async def waive_missing_nodes(
+        self, user: str, reason: str, clock: MemberClock | None
+    ) -> Record:
+        """Let the reachable majority finish recovery, and return the `void/` record."""
+        self._server.verify_boot_recorded()
+        has_time = clock is None or await _try_sample_clock(clock)
+        await asyncio.gather(*[self._refresh_report(client) for client in self._clients])
+        missing_nodes = self.get_unreached_nodes()
+        if len(self._reports) + 1 < self._majority:
+            raise UnavailableError(
+                f"ending the recovery wait needs {self._majority} reachable nodes; "
+                f"unreachable: {', '.join(map(str, missing_nodes))}"
+            )
+        if not has_time:
+            raise UnavailableError(
+                "the clocks of the reachable nodes disagree; set them, and repeat the command"
+            )
+        if self._is_finished:
+            raise ConflictError(f"node {self._environment.node} is not waiting for recovery")
+        environment = self._environment
+        now = environment.get_time()
+        void = Record(
+            get_next_void_key(self._store.get_last_record(VOID_PREFIX)),
+            encode(VoidEvent(user, reason, environment.node, missing_nodes)),
+            now,
+            topic=AUDIT_TOPIC,
+        )
+        boot_ids = self._list_boot_ids()
+        waivers = [Record(WAIVER_PREFIX + boot_id, b"", now) for boot_id in boot_ids]
+        description = f"{user} ended a recovery wait ({reason})"
+        last_hold = self._store.get_last_record(HOLD_PREFIX)
+        hold = create_hold_record(
+            last_hold, now, environment.create_id(), "forced_recovery", description, missing_nodes
+        )
+        history = self._history.create_records(boot_ids)
+        # In this order, so that a peer that has pulled its waiver holds the others too.
+        self._store.store_records([hold, void, *history, *waivers])
+        await self._store.commits.resolve_when_synced()
+        return void
+
+    async def create_history_closure(self) -> Record:
+        """Wait briefly for the waived peers, and return the record that bars any later one.
+
+        A late peer may meanwhile have copied records from the missing nodes.
+        """
+        key = self._history.key
+        with contextlib.suppress(ConsentryError, TimeoutError):
+            async with asyncio.timeout(_JOIN_TIMEOUT_SECONDS):
+                for client in self._clients:
+                    while client.node in self._reports and (await client.pull()).history.key != key:
+                        await asyncio.sleep(_FIRST_RETRY_SECONDS)
+        return Record(CLOSED_PREFIX + key, b"", self._environment.get_time())
+
+    def _list_boot_ids(self) -> list[str]:
+        return [self._environment.boot_id, *(report.boot_id for report in self._reports.values())]
+
+    def _handle_record(self, record: Record, is_new_key: bool) -> None:
+        if record.key.startswith((BOOT_PREFIX, WAIVER_PREFIX)):
+            self._has_news.set()
+            for wakeup in self._wakeups.values():
+                wakeup.set()
+
+    async def _poll(self, client: LogClient) -> None:
+        wakeup = self._wakeups[client.node]
+        delay = _FIRST_RETRY_SECONDS
+        while True:
+            wakeup.clear()
+            await self._refresh_report(client)
+            timer = asyncio.get_running_loop().call_later(delay, wakeup.set)
+            await wakeup.wait()
+            timer.cancel()
+            delay = min(2 * delay, _RETRY_SECONDS_MAX)
+
+    async def _refresh_report(self, client: LogClient) -> None:
+        try:
+            page = await client.pull(self._boot)
+        except ConsentryError:
+            self._reports.pop(client.node, None)
+            return
+        assert page.state is not None
+        self._reports[client.node] = _Report(page.cursor.boot_id, page.state)
+        self._has_news.set()
+
+    async def _try_finish(self) -> bool:
+        store = self._store
+        with contextlib.suppress(UnavailableError):
+            states = self._find_quorum()
+            if states is None:
+                return False
+            sources = [dict(store.registers), *(state.registers for state in states)]
+            for key in dict.fromkeys(key for source in sources for key in source):
+                merged = merge_registers(source[key] for source in sources if key in source)
+                if merged != store.registers.get(key) and not self._is_known_decided(key):
+                    store.store_register(key, merged)
+            if sum(state.is_active for state in states) < self._majority:
+                self._start_history()
+            self._history.mark_complete()
+            store.mark_initialized()
+            await store.commits.resolve_when_synced()
+            return True
+        await asyncio.sleep(_RETRY_SECONDS_MAX)
+        self._has_news.set()
+        return False
+
+    def _start_history(self) -> None:
+        """Start a history, unless an operator or another node of this cold start has done so."""
+        history, boot_ids = self._history, set(self._list_boot_ids())
+        if not self._has_waiver() and not boot_ids.issubset(history.get_state().boot_ids):
+            self._store.store_records(history.create_records(boot_ids))
+
+    def _has_waiver(self) -> bool:
+        return bool(self._store.index.find_entries((WAIVER_PREFIX + self._environment.boot_id,)))
+
+    def _is_known_decided(self, key: str) -> bool:
+        """Keeping a vote is safe. `Archiver.prepare_replica` restores the file and checks again."""
+        try:
+            return bool(self._store.index.find_entries((key,)))
+        except ArchiveFileError:
+            return False
+
+    def _find_quorum(self) -> list[ReplicaState] | None:
+        """Return the states of a set of peers with equal boot hashes that suffices, if any."""
+        states_by_hash: dict[int, list[ReplicaState]] = {}
+        for report in self._reports.values():
+            states_by_hash.setdefault(report.state.boot_hash, []).append(report.state)
+        candidates = list(states_by_hash.values()) or [[]]
+        return next((states for states in candidates if self._is_sufficient(states)), None)
+
+    def _is_sufficient(self, states: list[ReplicaState]) -> bool:
+        if sum(state.is_active for state in states) >= self._majority:
+            return True
+        if self._has_waiver():
+            return len(states) + 1 >= self._majority
+        # A majority of blank disks may have lost every copy of a record, or be a mistaken restore.
+        is_initialized = self._history.get_state().is_initialized
+        initialized_count = is_initialized + sum(state.is_initialized for state in states)
+        return len(states) == len(self._clients) and initialized_count >= self._majority

@@ -1,0 +1,1 @@
+"""One replica's redo log and SQLite database."""

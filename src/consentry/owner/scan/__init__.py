@@ -1,0 +1,1 @@
+"""Evaluates fragments over an owner's parts, and passes their output to streams."""

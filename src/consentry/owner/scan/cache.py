@@ -1,0 +1,147 @@
+"""Keeps the encoded output of scan tasks at the owner. See journal/scan-cache.md.
+
+The cache authorizes nothing: a stream reads it only after its own release is logged.
+"""
+
+import asyncio
+import contextlib
+import io
+import os
+import shutil
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from consentry.model.encoding import compute_digest
+from consentry.model.errors import CorruptFileError
+from consentry.owner.scan.tasks import ScanTask
+from consentry.runtime.cache import LruCache
+from consentry.wire.storage import DISK_RESERVE_BYTES
+from consentry.workers.checksums import verify_segments
+from consentry.workers.config import EngineConfig
+from consentry.workers.linux import duplicate_file
+from consentry.workers.messages import SegmentFile
+
+_ENTRY_BYTES_MIN = 1 << 20  # Each entry holds a descriptor
+_IDLE_TIMEOUT_SECONDS = 900.0
+_SWEEP_INTERVAL_SECONDS = 2.0
+_FREE_BYTES_MIN = 4 * DISK_RESERVE_BYTES  # Below this, jobs may need the space
+_READ_BYTES = 1 << 20
+
+
+@dataclass(slots=True)
+class _Entry:
+    data: SegmentFile
+    part_paths: list[str]
+    used_at: float
+
+
+def compute_task_key(task: ScanTask, is_compressed: bool) -> str | None:
+    """Return None if no other run can have the task's output. A new field becomes part of it."""
+    scan, fragment = task.scan, task.scan.fragment
+    has_hash_parameter = scan.bucket_hash is not None and "$" in scan.bucket_hash.sql
+    if not task.content_keys or not all(task.content_keys) or scan.cells or has_hash_parameter:
+        return None
+    # The content keys stand for the SQL, and the other texts only describe it.
+    fragment = replace(
+        fragment,
+        name="",
+        sql="",
+        count_sql="",
+        pruning_sql=None,
+        unmeasured_sql=None,
+        row_filter=None,
+        filter_terms=(),
+        inferred_terms=(),
+    )
+    scan = replace(
+        scan,
+        fragment=fragment,
+        parameters=(),
+        requester="",
+        stripe_count=1,
+        expected_bytes=None,
+        is_selective=False,
+    )
+    return compute_digest((scan, task.content_keys, is_compressed))
+
+
+class ScanCache:
+    def __init__(self, config: EngineConfig) -> None:
+        self._directory = config.directory
+        self._entries: LruCache[str, _Entry] = LruCache(config.scan_cache_bytes, _close_entry)
+        self._running: dict[tuple[str, bool], asyncio.Event] = {}
+        self._timer: asyncio.TimerHandle | None = None
+
+    async def open_output(self, key: str | None) -> SegmentFile | None:
+        """Return a verified output, whose file the caller closes."""
+        if key is None or (entry := self._entries.get(key)) is None:
+            return None
+        entry.used_at = asyncio.get_running_loop().time()
+        if not await _is_intact(entry.data):
+            self._entries.discard(key)
+        if self._entries.get(key) is not entry:
+            return None
+        return replace(entry.data, file=duplicate_file(entry.data.file))
+
+    def add_output(self, key: str, task: ScanTask, data: SegmentFile) -> None:
+        loop, paths = asyncio.get_running_loop(), [part.path for part in task.scan.parts]
+        entry = _Entry(replace(data, file=duplicate_file(data.file)), paths, loop.time())
+        self._entries.put(key, entry, max(data.byte_count, _ENTRY_BYTES_MIN))
+        self._timer = self._timer or loop.call_later(_SWEEP_INTERVAL_SECONDS, self._sweep_entries)
+
+    def is_available(self, key: str | None, is_bulk: bool) -> bool:
+        """Return whether the output exists, or a scanner of the same pool is computing it."""
+        return key is not None and (key in self._entries or (key, is_bulk) in self._running)
+
+    async def wait_for_scan(self, key: str | None, is_bulk: bool) -> None:
+        if key is not None and (ended := self._running.get((key, is_bulk))) is not None:
+            await ended.wait()
+
+    @contextlib.contextmanager
+    def register_scan(self, key: str, is_bulk: bool) -> Iterator[None]:
+        """The body must not wait for a receiver, because other streams wait for it."""
+        self._running[key, is_bulk] = asyncio.Event()
+        try:
+            yield
+        finally:
+            self._running.pop((key, is_bulk)).set()
+
+    def clear(self) -> None:
+        for key, _ in self._entries.list_items():
+            self._entries.discard(key)
+
+    def _sweep_entries(self) -> None:
+        """Delete what is unused or derives from a deleted part, and all if the disk is filling."""
+        loop, items = asyncio.get_running_loop(), self._entries.list_items()
+        self._timer = (
+            loop.call_later(_SWEEP_INTERVAL_SECONDS, self._sweep_entries) if items else None
+        )
+        if items and shutil.disk_usage(self._directory).free < _FREE_BYTES_MIN:
+            self.clear()
+        paths = {path for _, entry in items for path in entry.part_paths}
+        deleted_paths = {path for path in paths if not os.path.exists(path)}
+        for key, entry in items:
+            is_idle = loop.time() - entry.used_at > _IDLE_TIMEOUT_SECONDS
+            if is_idle or not deleted_paths.isdisjoint(entry.part_paths):
+                self._entries.discard(key)
+
+
+def _close_entry(entry: _Entry) -> None:
+    """Closing frees the file's pages, which takes time."""
+    asyncio.get_running_loop().run_in_executor(None, entry.data.file.close)
+
+
+async def _is_intact(data: SegmentFile) -> bool:
+    """The file of `data` may be closed meanwhile."""
+
+    def verify_file(duplicate: io.FileIO) -> None:
+        with duplicate:
+            verify_segments(replace(data, file=duplicate))
+
+    try:
+        await asyncio.to_thread(verify_file, duplicate_file(data.file))
+    except (OSError, CorruptFileError):
+        return False
+    return True

@@ -1,0 +1,77 @@
+"""Finds the few rows of a lookup first, so that the scan decodes only the pages that hold them.
+
+DuckDB does that by itself for a condition on one column. For `payer = $id OR payee = $id` it
+decodes every column of every row, and then filters. The scan still applies its own filter.
+"""
+
+from collections.abc import Mapping
+from functools import lru_cache
+from typing import Any
+
+import duckdb
+from msgspec.structs import replace
+
+from consentry.dialect.database import SqlError, parse_statements
+from consentry.dialect.syntax import iter_nodes
+from consentry.owner.scan.sources import format_source, open_view
+from consentry.wire.retention import ROW_INDEX_COLUMN
+from consentry.workers import database
+from consentry.workers.interface import Scan
+from consentry.workers.part_file_system import format_relation
+
+_PART_INDEX_COLUMN = "file_index"  # DuckDB's name
+_COUNT_PREFIX = "SELECT count(*) "
+# With more matches, the second pass would decode most pages.
+_MATCH_COUNT_PER_PART_MAX = 32
+
+
+def format_lookup_source(scan: Scan, values: Mapping[str, Any]) -> str | None:
+    """Return a query for the rows that pass the row filter, or None to scan all rows."""
+    names = {column.name.lower() for column in scan.table_columns}
+    if (
+        not (scan.is_selective and scan.parts and _is_lookup(scan.fragment.count_sql))
+        or not names.isdisjoint((_PART_INDEX_COLUMN, ROW_INDEX_COLUMN))  # They would hide DuckDB's
+        or (matches := _find_matches(scan, values)) is None
+    ):
+        return None
+    queries = (
+        f"SELECT {database.format_casts(scan.table_columns)} "
+        f"FROM {format_relation([scan.parts[part_index]], scan.table_columns, [ROW_INDEX_COLUMN])} "
+        f"WHERE {ROW_INDEX_COLUMN} IN ({', '.join(map(str, row_indexes))})"
+        for part_index, row_indexes in sorted(matches.items())
+    )
+    return " UNION ALL ".join(queries) or format_source((), scan.table_columns)
+
+
+@lru_cache(maxsize=256)
+def _is_lookup(count_sql: str) -> bool:
+    """Return whether the row filter has a disjunction over several columns."""
+    try:
+        return count_sql.startswith(_COUNT_PREFIX) and any(
+            len({name for item in iter_nodes(node) for name in item.get("column_names", ())}) > 1
+            for node in iter_nodes(parse_statements(count_sql))
+            if node.get("type") == "CONJUNCTION_OR"
+        )
+    except (SqlError, RecursionError):
+        return False
+
+
+def _find_matches(scan: Scan, values: Mapping[str, Any]) -> dict[int, list[int]] | None:
+    """Return row indexes by part index. Stop and return None as soon as there are too many."""
+    indexes = f"{_PART_INDEX_COLUMN}, {ROW_INDEX_COLUMN}"
+    casts = database.format_casts(scan.table_columns)
+    relation = format_relation(
+        scan.parts, scan.table_columns, [_PART_INDEX_COLUMN, ROW_INDEX_COLUMN]
+    )
+    view_sql = f"SELECT {casts}, {indexes} FROM {relation}"
+    limit = _MATCH_COUNT_PER_PART_MAX * len(scan.parts)
+    sql = f"SELECT {indexes} {scan.fragment.count_sql.removeprefix(_COUNT_PREFIX)} LIMIT {limit}"
+    try:
+        with open_view(replace(scan, key_filter=None), view_sql) as cursor:
+            table = database.open_reader(cursor, sql, values).read_all()
+    except (duckdb.Error, OSError):  # Such as a cast of a row that the scan's other filters drop
+        return None
+    matches: dict[int, list[int]] = {}
+    for part_index, row_index in zip(table[0].to_pylist(), table[1].to_pylist(), strict=True):
+        matches.setdefault(part_index, []).append(row_index)
+    return matches if table.num_rows < limit else None

@@ -1,0 +1,317 @@
+"""The owner's end of data connections: the node accepts and controls, a sender worker transmits."""
+
+import asyncio
+import contextlib
+import io
+import itertools
+import logging
+import socket
+from collections import Counter
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Sequence
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+from consentry.model.errors import (
+    ConsentryError,
+    CorruptFileError,
+    OverloadedError,
+    UnavailableError,
+)
+from consentry.model.identity import NodeId
+from consentry.model.part_files import CorruptPartError
+from consentry.owner.scan.bucket_spools import BucketSpools
+from consentry.owner.scan.scanners import Scanners
+from consentry.owner.scan.transfer import LINK_CAPACITY, LinkWriter, Transfer
+from consentry.runtime.priority import Priority, PrioritySemaphore
+from consentry.runtime.stalls import HEARTBEAT_INTERVAL_SECONDS
+from consentry.runtime.tasks import wait_for_first
+from consentry.streams.sockets import (
+    STALL_TIMEOUT_SECONDS,
+    configure_socket,
+    is_remote,
+    reset_connection,
+)
+from consentry.transport.resolution import create_listeners
+from consentry.workers.channel import Message
+from consentry.workers.config import EngineConfig
+from consentry.workers.handle import Worker
+from consentry.workers.interface import InputEstimate, OutgoingStream, Scan
+from consentry.workers.messages import Segment, SegmentFile
+from consentry.workers.pools import SharedPool, WorkerFactory
+
+ResultT = TypeVar("ResultT")
+StreamHandler = Callable[[OutgoingStream, bytes], Awaitable[None]]
+
+_CONNECTION_COUNT_MAX = 4096
+_HANDSHAKE_COUNT_MAX = 256
+_STREAM_COUNT_MAX = 2048
+_ACCEPT_BATCH_SIZE = 32
+_ACCEPT_RETRY_SECONDS = 0.1
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class _Connection:
+    tcp_socket: socket.socket
+    index: int  # Names the connection in the worker
+    is_remote: bool = False
+    peer: NodeId | None = None
+
+
+class Stream:
+    def __init__(self, server: "StreamServer", connection: _Connection, worker: Worker) -> None:
+        assert connection.peer is not None
+        self.peer = connection.peer
+        self._server = server
+        self._connection = connection
+        self._worker = worker
+        self._byte_counts: Counter[int] = Counter()
+        self._has_one_release = False
+        self._answer: asyncio.Task[None] | None = None
+        self._is_ending = False
+        # Completes with whether the connection can carry another stream.
+        self.finished: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        self._schedule_heartbeat()
+
+    def get_byte_count(self, input_index: int) -> int:
+        counts = self._byte_counts
+        return counts.total() if self._has_one_release else counts[input_index]
+
+    async def run_until_reset(self, preparation: Awaitable[ResultT]) -> ResultT:
+        async def wait_for_reset() -> ResultT:
+            await asyncio.shield(self.finished)
+            raise UnavailableError("the stream was aborted")
+
+        return await wait_for_first([preparation, wait_for_reset()])
+
+    async def send(self, scans: Sequence[Scan]) -> None:
+        writer = self._create_writer(Priority(scans[0].requester))
+        # Compression pays on a network link, and costs more than it saves within one machine.
+        transfer = Transfer(self._server.scanners, scans, writer, self._connection.is_remote)
+        await self._run_answer(self._send_rows(transfer.send_rows))
+
+    async def send_buckets(self, scan: Scan, buckets: Sequence[int], run_id: str) -> None:
+        async def write_buckets() -> None:
+            spools, is_compressed = self._server.spools, self._connection.is_remote
+            with spools.open_spool(run_id, scan, buckets, is_compressed) as spool:
+                writer = self._create_writer(spool.priority)
+                async for input_index, data in spool.iter_files(buckets):
+                    await writer.write_file(input_index, data)
+
+        self._has_one_release = True
+        await self._run_answer(self._send_rows(write_buckets))
+
+    async def send_files(self, groups: Sequence[Sequence[SegmentFile]], priority: Priority) -> None:
+        async def write_groups() -> None:
+            writer = self._create_writer(priority)
+            for input_index, group in enumerate(groups):
+                for data in group:
+                    await writer.write_file(input_index, data)
+
+        await self._run_answer(self._send_rows(write_groups))
+
+    async def send_estimates(self, estimates: Sequence[InputEstimate]) -> None:
+        await self._run_answer(self._end_stream("streams.sender:send_trailer", estimates))
+
+    async def refuse(self, error: ConsentryError) -> None:
+        with contextlib.suppress(UnavailableError):
+            await self._run_answer(self._end_stream("streams.sender:send_error", error.to_info()))
+
+    async def abort(self) -> None:
+        self.reset()
+
+    def reset(self) -> None:
+        """Unless the receiver has confirmed the stream, end it and stop its scans."""
+        if not self.finished.done():
+            reset_connection(self._connection.tcp_socket)
+            self.finished.set_result(False)
+            if self._answer is not None:
+                self._answer.cancel()
+
+    def _schedule_heartbeat(self) -> None:
+        asyncio.get_running_loop().call_later(HEARTBEAT_INTERVAL_SECONDS, self._send_heartbeat)
+
+    def _send_heartbeat(self) -> None:
+        """Let the receiver tell a stream that waits in a queue from one that is lost."""
+        if not (self.finished.done() or self._is_ending):
+            self._worker.call(
+                "streams.sender:send_heartbeat", (self._connection.index,), None
+            ).cancel()
+            self._schedule_heartbeat()
+
+    async def _run_answer(self, answer: Coroutine[None, None, None]) -> None:
+        if self._answer is not None or self.finished.done():
+            answer.close()
+            raise UnavailableError("the stream was aborted or already answered")
+        task = self._answer = asyncio.create_task(answer)
+        try:
+            await asyncio.wait([task])
+        finally:
+            self.reset()
+        if task.cancelled():
+            raise UnavailableError("the stream was aborted")
+        task.result()
+
+    def _create_writer(self, priority: Priority) -> LinkWriter:
+        return LinkWriter(self._server.link, priority, self._write_segment)
+
+    async def _send_rows(self, write_rows: Callable[[], Awaitable[None]]) -> None:
+        try:
+            await write_rows()
+        except ConsentryError as error:
+            # Only this node can act on a damaged file. The peer tries another replica.
+            is_corrupt = isinstance(error, CorruptPartError | CorruptFileError)
+            reported = UnavailableError(str(error)) if is_corrupt else error
+            with contextlib.suppress(UnavailableError):
+                await self._end_stream("streams.sender:send_error", reported.to_info())
+            raise
+        await self._end_stream("streams.sender:send_trailer", ())
+
+    def _write_segment(
+        self, input_index: int, file: io.FileIO, segment: Segment, offset: int
+    ) -> asyncio.Future[None]:
+        if self.finished.done() or file.closed:
+            raise UnavailableError("the stream was aborted")
+        # Counted before it is written, so after a reset the count is an upper bound.
+        self._byte_counts[input_index] += segment.byte_count
+        arguments = (self._connection.index, input_index, segment, file, offset)
+        return self._worker.call("streams.sender:send_segment", arguments, None)
+
+    async def _end_stream(self, function: str, argument: object) -> None:
+        self._is_ending = True
+        await self._worker.call(function, (self._connection.index, argument), None)
+        if not self.finished.done():
+            self.finished.set_result(True)
+
+
+class StreamServer:
+    def __init__(
+        self, config: EngineConfig, scanners: Scanners, create_worker: WorkerFactory
+    ) -> None:
+        self.handler: StreamHandler | None = None
+        self.scanners = scanners
+        self.spools = BucketSpools(scanners)
+        self.link = PrioritySemaphore(LINK_CAPACITY)
+        # A sender only encrypts, at about 5 Gbit/s.
+        self.senders = SharedPool(create_worker, 1, _STREAM_COUNT_MAX)
+        self._config = config
+        self._connections: dict[int, _Connection] = {}
+        self._handshakes: set[int] = set()  # The indexes of unauthenticated connections
+        self._indexes = itertools.count()
+        self._stream_count = 0
+        self._tasks: set[asyncio.Task[None]] = set()
+
+    def start(self, host: str, port: int) -> int:
+        """Listen, and return the port."""
+        for listener in create_listeners(host, port, backlog=1024):
+            listener.setblocking(False)
+            self._start_task(self._accept_connections(listener))
+        return int(listener.getsockname()[1])
+
+    async def stop(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+        self.spools.close()
+        self.scanners.cache.clear()
+
+    def disconnect_members(self, members: Collection[str]) -> None:
+        """Reset the connections of `members`, and those that are not authenticated yet."""
+        for connection in self._connections.values():
+            if connection.peer is None or connection.peer.member in members:
+                reset_connection(connection.tcp_socket)
+
+    def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _accept_connections(self, listener: socket.socket) -> None:
+        with listener:
+            while True:
+                try:
+                    tcp_socket, _ = await asyncio.get_running_loop().sock_accept(listener)
+                    self._start_task(self._serve_connection(tcp_socket))
+                    # A busy event loop would otherwise accept a few dozen connections a second.
+                    for _ in range(_ACCEPT_BATCH_SIZE):
+                        self._start_task(self._serve_connection(listener.accept()[0]))
+                except BlockingIOError:
+                    continue
+                except OSError as error:
+                    _logger.warning("cannot accept a data connection: %r", error)
+                    await asyncio.sleep(_ACCEPT_RETRY_SECONDS)
+
+    async def _serve_connection(self, tcp_socket: socket.socket) -> None:
+        if (
+            len(self._handshakes) >= _HANDSHAKE_COUNT_MAX
+            or len(self._connections) >= _CONNECTION_COUNT_MAX
+        ):
+            reset_connection(tcp_socket)
+            return
+        index = next(self._indexes)
+        connection = self._connections[index] = _Connection(tcp_socket, index)
+        self._handshakes.add(index)
+        sender = self.senders.acquire()
+        try:
+            configure_socket(tcp_socket)
+            connection.is_remote = is_remote(tcp_socket)
+            worker = await asyncio.shield(sender.started)
+            connection.peer = await worker.call(
+                "streams.sender:accept", (index, tcp_socket), NodeId
+            )
+            self._handshakes.remove(index)
+            await self._serve_requests(connection, worker)
+        except (ConsentryError, OSError) as error:
+            _logger.debug("data connection of peer=%s ended: %r", connection.peer, error)
+        finally:
+            reset_connection(tcp_socket)
+            del self._connections[index]
+            self._handshakes.discard(index)
+            self.senders.release(sender)
+
+    async def _serve_requests(self, connection: _Connection, worker: Worker) -> None:
+        # Longer than the client's timeout, so that the client does not race with this close.
+        timeout_seconds = self._config.idle_timeout_seconds + STALL_TIMEOUT_SECONDS
+        requests: asyncio.Queue[Message | None] = asyncio.Queue()  # None ends the connection
+        reading = worker.subscribe(
+            "streams.sender:read_requests", (connection.index,), requests.put_nowait
+        )
+        reading.add_done_callback(lambda _: requests.put_nowait(None))
+        try:
+            while True:
+                timer = asyncio.get_running_loop().call_later(timeout_seconds, reading.cancel)
+                request = await requests.get()
+                timer.cancel()
+                if request is None:
+                    return
+                stream = Stream(self, connection, worker)
+                self._start_task(self._handle_request(stream, request.decode(bytes)))
+                try:
+                    # The end of `reading` shows a reset while the stream waits for its scans.
+                    ends: list[asyncio.Future[Any]] = [stream.finished, reading]
+                    await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
+                finally:
+                    stream.reset()
+                if not stream.finished.result():
+                    return
+        finally:
+            if not reading.cancel() and not reading.cancelled():
+                reading.result()
+
+    async def _handle_request(self, stream: Stream, request: bytes) -> None:
+        error: ConsentryError = UnavailableError("the owner sent no stream")
+        self._stream_count += 1
+        try:
+            if self._stream_count > _STREAM_COUNT_MAX:
+                raise OverloadedError(f"the node is sending {_STREAM_COUNT_MAX} streams")
+            if self.handler is not None:
+                await self.handler(stream, request)
+        except ConsentryError as handler_error:
+            error = handler_error
+        except Exception:
+            _logger.exception("the stream handler failed for peer=%s", stream.peer)
+        finally:
+            self._stream_count -= 1
+        if not stream.finished.done():
+            await stream.refuse(error)

@@ -1,0 +1,223 @@
+"""Runs an owner's scans, each in a worker of its own that the node can kill."""
+
+import contextlib
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from functools import partial
+
+from msgspec.structs import replace
+
+from consentry.model.errors import (
+    DiskWriteError,
+    RefusalReason,
+    RefusedError,
+    SpoolWriteError,
+    UnavailableError,
+)
+from consentry.owner.scan.cache import ScanCache, compute_task_key
+from consentry.owner.scan.tasks import OUTPUT_COST_FACTOR, ScanTask, list_scan_tasks
+from consentry.runtime.preemption import PreemptedError
+from consentry.runtime.priority import Priority
+from consentry.workers.config import EngineConfig
+from consentry.workers.handle import (
+    WORKER_FAILURE_COUNT_MAX,
+    Worker,
+    WorkerFailedError,
+)
+from consentry.workers.interface import JoinKeys, Scan, ScanEstimate
+from consentry.workers.messages import LimitError, MemoryLimitError, ScanOutput, SegmentFile
+from consentry.workers.pools import ExclusivePool
+from consentry.workers.spawner import Spawner
+from consentry.workers.supervisor import Activity, Supervisor, format_size
+
+# Below this stored size, an estimate costs about as much as the scan.
+_ESTIMATED_BYTES_MIN = 4 << 20
+_IDLE_BYTES_MAX = 640 << 20  # With the libraries. A new worker would fault the same pages in again
+_LONG_TASK_THREAD_COUNT = 4
+_KEY_SOURCE_BYTES_MIN = 16 << 20  # An estimate below this can ignore the row filter
+_KEY_SOURCE_BYTES_MAX = 64 << 20  # More rows would have too many keys
+_CHEAP_KEY_SCAN_COST = 256 << 20  # Worth spending to release fewer rows, however few bytes that is
+
+
+class ScannerFailedError(UnavailableError):
+    """A scanner exited during a call. The scan may be the cause."""
+
+
+class Scanners:
+    def __init__(
+        self, member: str, config: EngineConfig, spawner: Spawner, supervisor: Supervisor
+    ) -> None:
+        count, timeout_seconds = config.scanner_count, config.idle_timeout_seconds
+        create_pool = partial(
+            ExclusivePool, idle_timeout_seconds=timeout_seconds, idle_bytes_max=_IDLE_BYTES_MAX
+        )
+        self.pool = create_pool(self._create_worker, count, is_preemptible=True)
+        # Each process loads the parts' bounds for itself, so few of them should estimate.
+        self.estimators = create_pool(
+            partial(self._create_worker, "estimator"), max(count // 2, 2), is_preemptible=True
+        )
+        self.cache = ScanCache(config)
+        # The kernel prefers small scans to these, including those of other nodes on the host.
+        self._bulk_pool = create_pool(self._create_bulk_worker, count)
+        self.bulk_slots = self._bulk_pool.slots
+        self._member = member
+        self._config = config
+        self._spawner = spawner
+        self._supervisor = supervisor
+
+    async def estimate_scan(self, scan: Scan) -> Scan:
+        if sum(part.byte_count for part in scan.parts) < _ESTIMATED_BYTES_MIN:
+            return scan
+        try:
+            async with self._acquire_worker(Priority(scan.requester), self.estimators) as worker:
+                estimate = await worker.call(
+                    "owner.scan.scanner:estimate_scan", (scan,), ScanEstimate
+                )
+        except (LimitError, PreemptedError, RefusedError, ScannerFailedError):
+            return scan  # Such a failure depends on the rows, so it must follow a logged release.
+        return replace(scan, estimate=estimate)
+
+    async def count_rows(self, scan: Scan) -> int:
+        priority = Priority(scan.requester, sum(part.byte_count for part in scan.parts))
+        with self.refuse_failed_scan(scan):
+            for _ in range(WORKER_FAILURE_COUNT_MAX - 1):
+                with contextlib.suppress(ScannerFailedError):
+                    return await self._count_rows(scan, priority)
+            return await self._count_rows(scan, priority)
+
+    async def collect_own_keys(
+        self, scan: Scan, keys_sql: str, target_bytes: float
+    ) -> JoinKeys | None:
+        scan = await self.estimate_scan(scan)
+        tasks = list_scan_tasks([scan])
+        cost = sum(task.cost for task in tasks)
+        parts = tuple(part for task in tasks for part in task.scan.parts)
+        # Nearly every row of the target matches a source that is about as large.
+        source_bytes_max = min(max(target_bytes / 4, _KEY_SOURCE_BYTES_MIN), _KEY_SOURCE_BYTES_MAX)
+        # The estimate of one part ignores the row filter.
+        source_bytes = scan.estimate_output_bytes() if len(parts) > 1 else 0
+        if source_bytes > source_bytes_max or cost > max(
+            _CHEAP_KEY_SCAN_COST, OUTPUT_COST_FACTOR * target_bytes
+        ):
+            return None
+        arguments = (replace(scan, parts=parts, estimate=None), keys_sql)
+        pool = self._get_pool(is_bulk=source_bytes > _KEY_SOURCE_BYTES_MIN)
+        try:
+            async with self._acquire_worker(Priority(scan.requester, cost), pool) as worker:
+                (keys,) = await worker.call(
+                    "owner.scan.scanner:collect_keys", arguments, tuple[JoinKeys | None]
+                )
+        except (LimitError, RefusedError, ScannerFailedError):
+            return None  # Such a failure depends on the rows, so it must follow a logged release.
+        return keys
+
+    async def read_segments(
+        self,
+        task: ScanTask,
+        priority: Priority,
+        consume: Callable[[SegmentFile, bool], Awaitable[None]],
+        *,
+        is_bulk: bool,
+        is_compressed: bool,
+    ) -> None:
+        """Pass the output of `task` to `consume`. Only a very large one keeps its worker waiting,
+        which the second argument of `consume` states.
+
+        Raises `LimitError`, `ScannerFailedError`, or an error of the scan. Cancellation kills the
+        worker.
+        """
+        key = compute_task_key(task, is_compressed)
+        while (data := await self.cache.open_output(key)) is None:
+            async with self._acquire_worker(priority, self._get_pool(is_bulk)) as worker:
+                if not self.cache.is_available(key, is_bulk):
+                    output = await self._start_task(worker, task, key, is_bulk, is_compressed)
+                    while not output.is_last:
+                        await consume(output.data, True)
+                        output = await worker.call(
+                            "owner.scan.scanner:continue_scan", (), ScanOutput
+                        )
+                    data = output.data
+                    break
+            await self.cache.wait_for_scan(key, is_bulk)
+        await consume(data, False)
+
+    @contextlib.contextmanager
+    def refuse_failed_scan(self, scan: Scan) -> Iterator[None]:
+        """Make a limit or a repeated failure final. Another replica would meet it too."""
+        try:
+            yield
+        except MemoryLimitError:
+            size = format_size(self._config.scanner_memory_bytes)
+            raise self._create_refusal(scan, f"exceeded the memory limit of {size}") from None
+        except LimitError as error:
+            raise self._create_refusal(scan, f"exceeded {error}") from None
+        except ScannerFailedError:
+            cause = f"ended its worker {WORKER_FAILURE_COUNT_MAX} times"
+            raise self._create_refusal(scan, cause) from None
+
+    async def _start_task(
+        self, worker: Worker, task: ScanTask, key: str | None, is_bulk: bool, is_compressed: bool
+    ) -> ScanOutput:
+        # Threads shorten a long task, but add CPU time that other tasks could use.
+        is_idle = self.pool.slots.used_weight + self.bulk_slots.used_weight == 1
+        thread_count = min(_LONG_TASK_THREAD_COUNT, self._config.thread_count)
+        arguments = (task.scan, is_compressed, thread_count if task.is_long and is_idle else 1)
+        scanning = worker.call("owner.scan.scanner:start_scan", arguments, ScanOutput)
+        if key is None:
+            return await scanning
+        with self.cache.register_scan(key, is_bulk):
+            if (output := await scanning).is_last:
+                self.cache.add_output(key, task, output.data)
+        return output
+
+    def _get_pool(self, is_bulk: bool) -> ExclusivePool:
+        return self._bulk_pool if is_bulk else self.pool
+
+    async def _count_rows(self, scan: Scan, priority: Priority) -> int:
+        async with self._acquire_worker(priority) as worker:
+            return await worker.call("owner.scan.scanner:count_rows", (scan,), int)
+
+    @contextlib.asynccontextmanager
+    async def _acquire_worker(
+        self, priority: Priority, pool: ExclusivePool | None = None
+    ) -> AsyncIterator[Worker]:
+        async with contextlib.AsyncExitStack() as stack:
+            stack.callback(self._limit_bulk_scans)
+            worker = await stack.enter_async_context((pool or self.pool).acquire(priority=priority))
+            self._limit_bulk_scans()
+            activity = Activity(
+                requester=priority.requester,
+                worker=worker,
+                memory_bytes_max=self._config.scanner_memory_bytes,
+            )
+            try:
+                async with self._supervisor.supervise(activity):
+                    yield worker
+            except WorkerFailedError as error:
+                raise ScannerFailedError(str(error)) from None
+            except DiskWriteError as error:  # The escrow would take it for its own disk's
+                raise SpoolWriteError(f"the owner's scan failed: {error}") from None
+
+    def _limit_bulk_scans(self) -> None:
+        """The kernel moves waiting threads to a core that is idle, but late to one that is not."""
+        self.bulk_slots.set_capacity(max(self.pool.slots.capacity - self.pool.slots.used_weight, 1))
+
+    def _create_refusal(self, scan: Scan, cause: str) -> RefusedError:
+        return RefusedError(
+            RefusalReason.EXECUTION_FAILED,
+            self._member,
+            f"the part of the SQL that {self._member} evaluates on table {scan.fragment.table} "
+            f"{cause}. Read fewer rows, or compute smaller values.",
+        )
+
+    async def _create_bulk_worker(self) -> Worker:
+        worker = await self._create_worker()
+        worker.move_to_background()
+        return worker
+
+    async def _create_worker(self, role: str = "scanner") -> Worker:
+        self._spawner.check_sandbox()
+        worker = await self._spawner.spawn(role)
+        directory = str(self._spawner.create_spill_directory(worker))
+        # The other half is for what DuckDB does not account for, such as the exported batches.
+        arguments = (self._member, directory, self._config.scanner_memory_bytes // 2)
+        return await self._spawner.prepare_worker(worker, "owner.scan.scanner:prepare", arguments)

@@ -1,0 +1,106 @@
+"""Divides a stream's scans into tasks that are short enough for a smaller run to wait for."""
+
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from consentry.model.part_files import PartFile
+from consentry.workers.interface import Scan, ScanEstimate
+from consentry.workers.messages import BUCKETED_BYTES_MAX
+
+# Encoding and sending a byte costs about as much CPU time as filtering this many.
+OUTPUT_COST_FACTOR = 4
+
+_TASK_COST = 96 << 20  # About 0.1 s
+# Partial aggregates shrink with the rows that each covers, but a larger hash table is slower.
+_AGGREGATED_ROW_COUNT_MAX = 6 << 20
+# A task outputs a segment per bucket, and each has a fixed cost of about 0.5 ms.
+_BUCKET_BYTES_TARGET = 2 << 20
+_SELECTIVE_ROW_BYTES_MAX = 0.01  # A few rows of an estimate's sample
+
+
+@dataclass(frozen=True, slots=True)
+class ScanTask:
+    input_index: int
+    scan: Scan  # Over consecutive candidate parts
+    cost: float  # In bytes filtered
+    output_bytes: float
+    content_keys: tuple[str, ...] = ()  # Of its parts
+
+    @property
+    def is_long(self) -> bool:
+        return self.cost > 2 * _TASK_COST
+
+    @property
+    def is_bulk(self) -> bool:
+        return self.cost > 8 * _TASK_COST
+
+    def split_by_part(self) -> list["ScanTask"]:
+        count = len(self.scan.parts)
+        scans = (replace(self.scan, parts=(part,)) for part in self.scan.parts)
+        return [
+            ScanTask(self.input_index, scan, self.cost / count, self.output_bytes / count)
+            for scan in scans
+        ]
+
+
+def list_scan_tasks(scans: Sequence[Scan]) -> list[ScanTask]:
+    """Return tasks whose outputs, in order, are those of `scans`."""
+    return [task for index, scan in enumerate(scans) for task in _iter_tasks(index, scan)]
+
+
+def _iter_tasks(input_index: int, scan: Scan) -> Iterator[ScanTask]:
+    if (estimate := scan.estimate) is None:
+        byte_count = scan.estimate_output_bytes()
+        yield ScanTask(input_index, scan, OUTPUT_COST_FACTOR * byte_count, byte_count)
+        return
+    row_cost = estimate.filter_row_bytes + OUTPUT_COST_FACTOR * estimate.output_row_bytes
+    # An aggregate with few groups gains nothing from a long task.
+    has_many_groups = scan.fragment.is_grouped and estimate.output_row_bytes >= 1
+    row_count_max = _AGGREGATED_ROW_COUNT_MAX if has_many_groups else _TASK_COST / row_cost
+    if scan.bucket_hash is not None and estimate.output_row_bytes:
+        output_bytes = min(scan.bucket_hash.bucket_count * _BUCKET_BYTES_TARGET, BUCKETED_BYTES_MAX)
+        target = min(output_bytes / estimate.output_row_bytes, _AGGREGATED_ROW_COUNT_MAX)
+        row_count_max = max(row_count_max, target)
+    is_selective = estimate.output_row_bytes < _SELECTIVE_ROW_BYTES_MAX
+    for indexes in _group_parts(estimate, row_count_max):
+        row_count = sum(estimate.row_counts[index] for index in indexes)
+        parts = tuple(scan.parts[index] for index in indexes)
+        yield ScanTask(
+            input_index,
+            replace(_select_parts(scan, parts), estimate=None, is_selective=is_selective),
+            row_count * row_cost,
+            row_count * estimate.output_row_bytes,
+            tuple(estimate.content_keys[index] for index in indexes if estimate.content_keys),
+        )
+
+
+def _select_parts(scan: Scan, parts: tuple[PartFile, ...]) -> Scan:
+    """The descriptors of all parts' retained cells can take megabytes in each call."""
+    if (cells := scan.cells) is not None:
+        part_ids = {part.blob_id for part in parts}
+        retained = {i: item for i, item in cells.retained.items() if item.part_id in part_ids}
+        cells = replace(cells, retained=retained)
+    return replace(scan, parts=parts, cells=cells)
+
+
+def _group_parts(estimate: ScanEstimate, row_count_max: float) -> Iterator[list[int]]:
+    """Omit the parts without candidate rows. Yield at least one group, which may be empty."""
+    row_counts, keys = estimate.row_counts, estimate.content_keys
+    # Each append changes the last, small parts. They would make the whole group miss the cache.
+    small_row_count = max(row_counts, default=0) // 2
+    group: list[int] = []
+    total = 0
+    for index, row_count in enumerate(row_counts):
+        if not row_count:
+            continue
+        is_tail = bool(group and keys and keys[group[-1]]) and (
+            row_count < small_row_count <= row_counts[group[-1]]
+        )
+        if is_tail or (group and total + row_count > row_count_max):
+            yield group
+            group, total = [], 0
+        group.append(index)
+        total += row_count
+    yield group

@@ -1,0 +1,231 @@
+"""Moves one stream's rows through the node's scanners and its link, smallest stream first."""
+
+import asyncio
+import io
+import time
+from collections import deque
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from typing import Protocol
+
+from consentry.model.errors import UnavailableError
+from consentry.owner.scan.scanners import ScannerFailedError, Scanners
+from consentry.owner.scan.tasks import OUTPUT_COST_FACTOR, ScanTask, list_scan_tasks
+from consentry.runtime.preemption import PreemptedError
+from consentry.runtime.priority import Priority, PrioritySemaphore
+from consentry.workers.handle import WORKER_FAILURE_COUNT_MAX, WorkerHungError
+from consentry.workers.interface import Scan
+from consentry.workers.messages import MemoryLimitError, Segment, SegmentFile
+
+# The link is shared by this many small streams at a time, or by a third as many bulk streams.
+# One stream alone would leave it idle during slow start, and whenever its receiver is busy.
+LINK_CAPACITY = 12
+_BULK_LINK_WEIGHT = 3
+_BULK_BYTES_MIN = 192 << 20  # Of all of the owner's stripes
+# A byte of output also costs time on the link and at the escrow.
+_OUTPUT_RANK_FACTOR = 16
+_UNQUEUED_BYTES_MAX = 256 << 10  # Less than a round trip of the link's time
+_LINK_HOLD_SECONDS_MAX = 0.5  # For one segment. A slower receiver must not keep the link idle
+# After this long without output, a bulk stream queues with the small ones.
+_STARVATION_SECONDS = 60.0
+_STALL_CHECK_SECONDS = 2.0
+_PARALLEL_COST_MIN = 16 << 20  # Below this, starting a second scanner takes longer than the scans
+
+
+class SegmentWriter(Protocol):
+    def __call__(
+        self, input_index: int, file: io.FileIO, segment: Segment, offset: int
+    ) -> asyncio.Future[None]:
+        """Complete once the connection can take more."""
+
+
+class RowWriter(Protocol):
+    """Receives the output of a `Transfer`, which keeps `priority` at the output's expected size."""
+
+    priority: Priority
+
+    async def write_file(self, input_index: int, data: SegmentFile) -> None: ...
+
+
+@dataclass(slots=True)
+class _RunningTask:
+    task: ScanTask
+    is_first: asyncio.Event = field(default_factory=asyncio.Event)  # Its output is next in order
+    output_bytes: int = 0
+    has_written: bool = False
+    is_holding_scanner: bool = False  # Until its output has been written
+
+
+class Transfer:
+    def __init__(
+        self, scanners: Scanners, scans: Sequence[Scan], writer: RowWriter, is_compressed: bool
+    ) -> None:
+        self._scanners = scanners
+        self._writer = writer
+        self._is_compressed = is_compressed
+        self._pending = deque(list_scan_tasks(scans))
+        self._running: deque[tuple[_RunningTask, asyncio.Task[None]]] = deque()
+        requester = scans[0].requester
+        # Stripes have similar sizes in any run, so the rank is that of all of the owner's stripes.
+        output_bytes = sum(task.output_bytes * task.scan.stripe_count for task in self._pending)
+        cost = sum(task.cost * task.scan.stripe_count for task in self._pending)
+        self._scan_priority = Priority(requester, cost + _OUTPUT_RANK_FACTOR * output_bytes)
+        writer.priority.size = output_bytes
+        self._is_staged = scans[0].bucket_hash is not None
+        self._is_sequential = sum(task.cost for task in self._pending) < _PARALLEL_COST_MIN
+        self._failure_count = 0
+        self._has_hung = False
+        self._is_starved = False
+        self._progress_time = time.monotonic()
+
+    @property
+    def _is_bulk(self) -> bool:
+        return self._is_staged or self._writer.priority.size >= _BULK_BYTES_MIN
+
+    async def send_rows(self) -> None:
+        """Raises the errors of `OutgoingStream.send`. Cancellation kills the running scans."""
+        try:
+            while self._pending or self._running:
+                self._start_tasks()
+                first, future = self._running[0]
+                first.is_first.set()
+                while not (await asyncio.wait([future], timeout=_STALL_CHECK_SECONDS))[0]:
+                    self._resolve_stall(first)
+                if future.cancelled():
+                    continue
+                with self._scanners.refuse_failed_scan(first.task.scan):
+                    try:
+                        await future
+                        self._running.popleft()
+                    except (
+                        MemoryLimitError,
+                        PreemptedError,
+                        ScannerFailedError,
+                        WorkerHungError,
+                    ) as error:
+                        self._repeat_first_task(error)
+        finally:
+            self._cancel_tasks()
+
+    def _start_tasks(self) -> None:
+        """The tasks ahead of the one that is being sent bound the spooled bytes."""
+        count = self._scanners.pool.slots.capacity
+        while self._pending and len(self._running) < (1 if self._is_sequential else count):
+            running = _RunningTask(self._pending.popleft())
+            self._running.append((running, asyncio.create_task(self._run_task(running))))
+
+    def _resolve_stall(self, first: _RunningTask) -> None:
+        if first.has_written:
+            return
+        is_overdue = time.monotonic() - self._progress_time > _STARVATION_SECONDS
+        if is_overdue and not self._is_starved and (self._is_bulk or first.task.is_bulk):
+            self._is_starved = True
+            self._cancel_tasks()
+        elif any(running.is_holding_scanner for running, _ in self._running):
+            # `first` may need one of the scanners that the later tasks hold while they wait for it.
+            self._cancel_tasks(kept_count=1)
+
+    def _cancel_tasks(self, kept_count: int = 0) -> None:
+        while len(self._running) > kept_count:
+            running, future = self._running.pop()
+            if not future.cancel() and not future.cancelled():
+                future.exception()  # Only the first task's error is reported
+            self._pending.appendleft(running.task)
+
+    def _repeat_first_task(
+        self, error: MemoryLimitError | PreemptedError | ScannerFailedError | WorkerHungError
+    ) -> None:
+        """Or raise `error`, if that cannot help."""
+        first = self._running[0][0]
+        if isinstance(error, MemoryLimitError):
+            if first.has_written or len(first.task.scan.parts) <= 1:
+                raise error
+            tasks = first.task.split_by_part()
+        elif isinstance(error, PreemptedError):
+            if first.has_written:
+                raise error
+            tasks = [first.task]
+        elif isinstance(error, WorkerHungError):
+            if first.has_written or self._has_hung:  # Another replica has other workers and disks.
+                raise error
+            self._has_hung, tasks = True, [first.task]
+        else:
+            self._failure_count += 1
+            if self._failure_count >= WORKER_FAILURE_COUNT_MAX:
+                raise error
+            if first.has_written:
+                raise UnavailableError(f"the owner's scan failed: {error}")
+            tasks = [first.task]
+        # The later tasks may hold the scanners while they wait for this one.
+        self._cancel_tasks()
+        self._pending.popleft()
+        self._pending.extendleft(reversed(tasks))
+
+    async def _run_task(self, running: _RunningTask) -> None:
+        task = running.task
+
+        async def write_output(data: SegmentFile, is_holding_scanner: bool) -> None:
+            running.is_holding_scanner = is_holding_scanner
+            with data.file:
+                self._record_output(running, data)
+                await running.is_first.wait()
+                running.has_written = True
+                await self._writer.write_file(task.input_index, data)
+
+        await self._scanners.read_segments(
+            task,
+            self._scan_priority,
+            write_output,
+            is_bulk=(self._is_bulk or task.is_bulk) and not self._is_starved,
+            is_compressed=self._is_compressed,
+        )
+
+    def _record_output(self, running: _RunningTask, data: SegmentFile) -> None:
+        """Replace the task's estimate with its size. That demotes a stream that outgrows it."""
+        previous_time, self._progress_time = self._progress_time, time.monotonic()
+        self._is_starved |= self._progress_time - previous_time > _STARVATION_SECONDS
+        previous_bytes = running.output_bytes or running.task.output_bytes
+        running.output_bytes += sum(segment.arrow_byte_count for segment in data.segments)
+        excess_bytes = (running.output_bytes - previous_bytes) * running.task.scan.stripe_count
+        self._writer.priority.size += excess_bytes
+        self._scan_priority.size += (OUTPUT_COST_FACTOR + _OUTPUT_RANK_FACTOR) * excess_bytes
+
+
+class LinkWriter:
+    """Writes one stream's segments, each in its turn on the node's link."""
+
+    def __init__(
+        self, link: PrioritySemaphore, priority: Priority, write_segment: SegmentWriter
+    ) -> None:
+        self.priority = priority
+        self._link = link
+        self._write_segment = write_segment
+        self._written_bytes = 0
+
+    async def write_file(self, input_index: int, data: SegmentFile) -> None:
+        link, priority, held_weight = self._link, self.priority, 0
+        try:
+            for segment, offset in data.iter_segments():
+                self._written_bytes += segment.byte_count
+                if self._written_bytes > _UNQUEUED_BYTES_MAX:
+                    weight = _BULK_LINK_WEIGHT if priority.size >= _BULK_BYTES_MIN else 1
+                    released_weight, held_weight = held_weight, 0
+                    await link.acquire(priority, weight, released_weight)
+                    held_weight = weight
+                written = self._write_segment(input_index, data.file, segment, offset)
+                if held_weight and not await _finishes_in_time(written):
+                    link.release(priority, held_weight)
+                    held_weight = 0
+                await written
+        finally:
+            if held_weight:
+                link.release(priority, held_weight)
+
+
+async def _finishes_in_time(future: asyncio.Future[None]) -> bool:
+    try:
+        await asyncio.wait([future], timeout=_LINK_HOLD_SECONDS_MAX)
+    except asyncio.CancelledError:
+        future.cancel()
+        raise
+    return future.done()

@@ -1,0 +1,117 @@
+"""Splits an aggregate call into partial calls over disjoint sets of rows, and a merging call."""
+
+import re
+from collections.abc import Callable
+
+from consentry.ir.expressions import (
+    INTEGER_TYPES,
+    CallClause,
+    Expression,
+    UnsupportedError,
+    create_generated,
+    has_exact_equality,
+)
+
+# Adds a partial call, and returns the column in which the merging call reads its values.
+PartialStore = Callable[[Expression], Expression]
+
+ROW_COUNT = create_generated("BIGINT", "count(*)")
+
+_SUMMABLE_INTEGER_TYPES = INTEGER_TYPES[:-2]
+_SELF_MERGING_AGGREGATES = ("min", "max", "any_value", "bool_and", "bool_or", "bit_and", "bit_or")
+# The sum of such decimals, times 10^scale, fits in 38 digits.
+_AVERAGE_WIDTH_MAX, _AVERAGE_SCALE_MAX = 18, 6
+_SUMMABLE_WIDTH_MAX = 28  # 38 digits hold the sum of 10^10 such decimals
+_DECIMAL_PATTERN = re.compile(r"DECIMAL\((\d+),(\d+)\)")
+
+
+def is_distinct_call(call: Expression) -> bool:
+    return call.children[CallClause.ARGUMENTS].name.startswith("DISTINCT")
+
+
+def merge_counts(call: Expression, store: PartialStore) -> Expression:
+    return create_generated("BIGINT", "CAST(coalesce(sum({}), 0) AS BIGINT)", store(call))
+
+
+def split_exactly(call: Expression, store: PartialStore) -> Expression:
+    """Return the call that merges to the identical value, or raise `UnsupportedError`."""
+    arguments = _get_arguments(call)
+    if call.name in ("count", "count_star"):
+        is_row_count = not any(clause.children for clause in call.children)
+        return merge_counts(ROW_COUNT if is_row_count else call, store)
+    if call.name in ("min", "max") and has_exact_equality(call.type):
+        return create_generated(call.type, f"{call.name}({{}})", store(call))
+    if call.name == "sum" and call.type.startswith("DECIMAL"):
+        return _merge_decimal_sums(call, store)
+    if call.name == "sum" and arguments[0].type in _SUMMABLE_INTEGER_TYPES:
+        return _merge_integer_sums(call, store)
+    # Floating-point sums, and the division in an average, would round differently.
+    raise UnsupportedError(f"{call.name} is not exactly decomposable")
+
+
+def split_with_rounding(call: Expression, store: PartialStore) -> Expression:
+    """Like `split_exactly`, but the last digit of a DOUBLE may differ, as between thread counts."""
+    _get_arguments(call)
+    if not call.children[CallClause.ARGUMENT_ORDER].children:
+        if call.name in _SELF_MERGING_AGGREGATES or (call.name, call.type) == ("sum", "DOUBLE"):
+            return create_generated(call.type, f"{call.name}({{}})", store(call))
+        if call.name in ("count_if", "countif"):
+            return _merge_integer_sums(call, store)
+        if call.name in ("avg", "mean"):
+            return _split_average(call, store)
+    return split_exactly(call, store)
+
+
+def _get_arguments(call: Expression) -> tuple[Expression, ...]:
+    if call.kind != "aggregate" or is_distinct_call(call):
+        raise UnsupportedError(f"{call.kind} {call.name!r} is not decomposable")
+    arguments = call.children[CallClause.ARGUMENTS].children
+    if len(arguments) > 1:
+        raise UnsupportedError(f"{call.name} with {len(arguments)} arguments is not decomposable")
+    return arguments
+
+
+def _merge_integer_sums(call: Expression, store: PartialStore) -> Expression:
+    # Arrow has no 128-bit integer. 38 digits hold the sum of 10^18 64-bit values.
+    partial = create_generated("DECIMAL(38,0)", "CAST({} AS DECIMAL(38,0))", call)
+    return create_generated(call.type, f"CAST(sum({{}}) AS {call.type})", store(partial))
+
+
+def is_wide_sum(call: Expression) -> bool:
+    """Return whether a partial sum can exceed 38 digits although the total does not."""
+    arguments = call.children[CallClause.ARGUMENTS].children
+    match = _DECIMAL_PATTERN.fullmatch(arguments[0].type)
+    return call.name == "sum" and match is not None and int(match[1]) > _SUMMABLE_WIDTH_MAX
+
+
+def _merge_decimal_sums(call: Expression, store: PartialStore) -> Expression:
+    if not is_wide_sum(call) or call.children[CallClause.ARGUMENT_ORDER].children:
+        return create_generated(call.type, "sum({})", store(call))
+    # The state is the unscaled sum in 128 bits, which DuckDB's threads exchange too. The state of
+    # an ordered call holds its rows instead.
+    partial = create_generated("HUGEINT", "CAST({} EXPORT_STATE AS HUGEINT)", call)
+    unit = f"CAST('1e-{call.type[:-1].partition(',')[2]}' AS {call.type})"
+    return create_generated(
+        call.type, f"(CAST(sum({{}}) AS DECIMAL(38,0)) * {unit})", store(partial)
+    )
+
+
+def _split_average(call: Expression, store: PartialStore) -> Expression:
+    """Divide the unscaled sum once, so that a value such as 0.3 is the nearest DOUBLE."""
+    arguments, _, condition = call.children
+    argument_type, scale = arguments.children[0].type, 0
+    if match := _DECIMAL_PATTERN.fullmatch(argument_type):
+        width, scale = map(int, match.groups())
+        is_supported = width <= _AVERAGE_WIDTH_MAX and scale <= _AVERAGE_SCALE_MAX
+    else:
+        is_supported = argument_type in (*_SUMMABLE_INTEGER_TYPES, "DOUBLE")
+    if not is_supported:
+        raise UnsupportedError(f"the average of {argument_type} is not decomposable")
+    sum_type = "DOUBLE" if argument_type == "DOUBLE" else f"DECIMAL(38,{scale})"
+    suffix = " FILTER ({})" if condition.children else "{}"
+    total = create_generated(
+        sum_type, f"CAST(sum({{}}){suffix} AS {sum_type})", arguments, condition
+    )
+    count = create_generated("BIGINT", f"count({{}}){suffix}", arguments, condition)
+    template = f"(CAST(sum({{}}) * {10**scale} AS DOUBLE) / (sum({{}}) * {10**scale}))"
+    return create_generated(call.type, template, store(total), store(count))

@@ -1,0 +1,1 @@
+"""Parses, validates and binds a contract's SQL."""

@@ -1,0 +1,1 @@
+"""Safe forms and the checks of group sizes."""

@@ -1,0 +1,1 @@
+"""Matches queries with saved steps."""

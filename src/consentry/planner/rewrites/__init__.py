@@ -1,0 +1,1 @@
+"""Passes that change how a relation is evaluated, but not its rows."""

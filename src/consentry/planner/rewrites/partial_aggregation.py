@@ -1,0 +1,203 @@
+"""Lets owners aggregate their own rows, where merging the partial results is exact."""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from consentry.dialect.expression_sql import has_sql_form
+from consentry.ir.expressions import (
+    Expression,
+    UnsupportedError,
+    create_column,
+    create_generated,
+    create_null,
+    get_column_indexes,
+    has_exact_equality,
+    substitute_columns,
+)
+from consentry.ir.plan import Column, Fragment
+from consentry.ir.relations import (
+    OWNER_COLUMN,
+    Aggregate,
+    Project,
+    Relation,
+    Saved,
+    Scan,
+    Stored,
+    Window,
+    list_relations,
+    list_scans,
+)
+from consentry.planner.analysis.decomposition import (
+    ROW_COUNT,
+    is_distinct_call,
+    merge_counts,
+    split_exactly,
+)
+from consentry.planner.analysis.lineage import Demand
+from consentry.planner.fragments import create_fragment, format_at_owner, get_fragment_name
+from consentry.planner.privacy.group_sizes import (
+    DISTINCT_COUNT_TEMPLATE,
+    REPRESENTATIVE_TEMPLATE,
+    restrict_value,
+)
+
+# Without statistics, a continuous key or many keys suggest almost one group per row. See
+# journal/static-inference.md for the measurement.
+_KEY_COUNT_MAX = 3
+CONTINUOUS_TYPES = ("TIMESTAMP", "TIME", "DECIMAL", "FLOAT", "DOUBLE")
+
+
+@dataclass(frozen=True)
+class PartialAggregation:
+    scan: Scan
+    fragment: Fragment
+    merge: Relation  # Reads `fragment` and has the output of the original aggregate
+
+
+def find_partial_aggregations(
+    rewritable_roots: Sequence[Relation],
+    roots: Sequence[Relation],
+    demands: Mapping[Relation, Demand],
+) -> dict[Relation, PartialAggregation]:
+    """Return a replacement for each suitable aggregate under `rewritable_roots`."""
+    relations = list_relations(roots)
+    consumer_counts = Counter(child for relation in relations for child in relation.inputs)
+    saved = set(list_relations(item for item in relations if isinstance(item, Saved)))
+    candidates: dict[Scan, _Splitter] = {}
+    for relation in list_relations(rewritable_roots):
+        if isinstance(relation, Aggregate) and not relation.grouping_sets and relation not in saved:
+            try:
+                splitter = _Splitter(relation, demands[relation], consumer_counts)
+            except UnsupportedError:
+                continue
+            candidates[splitter.scan] = splitter
+    row_scans = [scan for scan in list_scans(*roots) if scan not in candidates]
+    results: dict[Relation, PartialAggregation] = {}
+    for scan, splitter in candidates.items():
+        # If these rows are released anyway, sharing that fragment is cheaper than a second one.
+        if not any(
+            s.table == scan.table and set(s.filters) <= set(scan.filters) for s in row_scans
+        ):
+            results[splitter.aggregate] = splitter.split(get_fragment_name(len(results)))
+    return results
+
+
+def find_key_column(fragment: Fragment, key_text: str) -> Column | None:
+    """Return the column in which a fragment of partial aggregates has one of its `group_by`."""
+    if not fragment.group_by:  # A fragment of rows has the table's own column names.
+        return None
+    columns = (column for column in fragment.columns if column.name.startswith("_key_"))
+    return dict(zip(fragment.group_by, columns, strict=True)).get(key_text)
+
+
+class _Splitter:
+    """Raises `UnsupportedError` unless `aggregate` can and should be split."""
+
+    def __init__(
+        self, aggregate: Aggregate, demand: Demand, consumer_counts: Counter[Relation]
+    ) -> None:
+        self.aggregate = aggregate
+        self._keys: dict[Expression, None] = {}  # Over the scan, like `_partials`
+        self._partials: dict[Expression, None] = {}
+        # The merge reads the row id, `_owner`, then the fragment's columns in order of first use.
+        self._stored: dict[Expression, int] = {}
+        child, outputs = aggregate.inputs[0], aggregate.keys + aggregate.aggregates
+        key_count = len(aggregate.keys)
+        expressions = {i: e for i, e in enumerate(outputs) if i < key_count or i in demand}
+        while type(child) is Project and consumer_counts[child] == 1:
+            expressions = {
+                i: substitute_columns(e, child.expressions) for i, e in expressions.items()
+            }
+            child = child.inputs[0]
+        if not isinstance(child, Scan) or consumer_counts[child] != 1:
+            raise UnsupportedError("the aggregate does not read one table alone")
+        self.scan = child
+        self._merged_keys = tuple(self._add_key(expressions[i]) for i in range(key_count))
+        self._merged_calls = tuple(
+            self._split_call(expressions[i]) if i in expressions else create_null(outputs[i].type)
+            for i in range(key_count, len(outputs))
+        )
+        if not self._partials or (len(self._keys) > 1 and self._can_exceed_rows()):
+            raise UnsupportedError("partial aggregates would not shrink the fragment")
+
+    def _can_exceed_rows(self) -> bool:
+        """Return whether a group of one row is wider than that row. Small counts cost no bytes."""
+        values = [item for item in self._stored if item != ROW_COUNT and item.name != "count"]
+        indexes = get_column_indexes(*self._stored) & set(range(len(self.scan.table.columns)))
+        return len(self._keys) > _KEY_COUNT_MAX or len(values) > len(indexes)
+
+    def split(self, name: str) -> PartialAggregation:
+        scan = self.scan
+        columns = [Column(f"_{self._get_role(e)}_{i}", e.type) for i, e in enumerate(self._stored)]
+        outputs = [
+            (c, format_at_owner(scan, e)) for c, e in zip(columns, self._stored, strict=True)
+        ]
+        positions = ", ".join(str(self._stored[key] + 1) for key in self._keys)
+        # An owner without rows must not contribute a group.
+        suffix = f" GROUP BY {positions}" if positions else " HAVING count(*) > 0"
+        fragment = replace(
+            create_fragment(name, scan, outputs, get_column_indexes(*self._stored), suffix),
+            aggregates=tuple(
+                format_at_owner(scan, _strip_cast(e), is_readable=True) for e in self._partials
+            ),
+            group_by=tuple(format_at_owner(scan, key, is_readable=True) for key in self._keys),
+        )
+        stored = Stored((), name, (*columns, OWNER_COLUMN))
+        numbered = Window((stored,), (create_generated("BIGINT", "row_number() OVER ()"),))
+        source = Project(
+            (numbered,), (numbered.columns[-1], stored.columns[-1], *stored.columns[:-1])
+        )
+        return PartialAggregation(
+            scan, fragment, Aggregate((source,), self._merged_keys, self._merged_calls)
+        )
+
+    def _get_role(self, expression: Expression) -> str:
+        return "key" if expression in self._keys else "aggregate"
+
+    def _store(self, expression: Expression, role: dict[Expression, None]) -> Expression:
+        if not has_sql_form(expression):
+            raise UnsupportedError(f"{expression.kind} {expression.name!r} has no SQL form")
+        role[expression] = None
+        index = self._stored.setdefault(expression, len(self._stored))
+        return create_column(2 + index, expression.type)
+
+    def _add_key(self, key: Expression) -> Expression:
+        if key.kind == "column" and key.index >= len(self.scan.table.columns):
+            return create_column(1, OWNER_COLUMN.type)
+        if key.kind == "column" and key.type.startswith(CONTINUOUS_TYPES):
+            raise UnsupportedError("a key is continuous")
+        if not has_exact_equality(key.type) or not get_column_indexes(key):
+            raise UnsupportedError("a key is constant or has an inexact type")
+        return self._store(key, self._keys)
+
+    def _split_call(self, call: Expression) -> Expression:
+        """Add the partial aggregates for `call`, and return the aggregate that merges them."""
+        if call.kind == "clause":
+            return self._split_group_size(call)
+        if call.kind == "aggregate" and is_distinct_call(call):
+            arguments, _, condition = call.children
+            if call.name != "count":
+                raise UnsupportedError(f"{call.name}(DISTINCT) is not decomposable")
+            value = self._add_key(arguments.children[0])
+            if condition.children:
+                value = restrict_value(value, self._add_key(condition.children[0]))
+            return create_generated(call.type, DISTINCT_COUNT_TEMPLATE, value)
+        return split_exactly(call, self._store_partial)
+
+    def _store_partial(self, call: Expression) -> Expression:
+        return self._store(call, self._partials)
+
+    def _split_group_size(self, call: Expression) -> Expression:
+        (identifier,) = call.children
+        if identifier.index != self.scan.row_id_index:  # A subject
+            return replace(call, children=(self._add_key(identifier),))
+        if call == create_generated(call.type, REPRESENTATIVE_TEMPLATE, identifier):
+            return replace(call, children=(create_column(0, call.type),))
+        return merge_counts(ROW_COUNT, self._store_partial)
+
+
+def _strip_cast(partial: Expression) -> Expression:
+    return partial.children[0] if partial.kind == "clause" and partial.children else partial

@@ -1,0 +1,1 @@
+"""Data connections, and the spools at both of their ends."""

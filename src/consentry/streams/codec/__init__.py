@@ -1,0 +1,1 @@
+"""The encodings of rows in a stream."""

@@ -1,0 +1,96 @@
+"""Stages incoming streams in unlinked files. It does not parse Arrow: the sandbox does."""
+
+import asyncio
+import socket
+
+from msgspec.structs import astuple
+
+from consentry.model.errors import ConsentryError, ErrorInfo, UnavailableError
+from consentry.model.identity import NodeId
+from consentry.model.part_files import BLOCK_CHECKSUM_BYTES
+from consentry.streams import protocol as wire
+from consentry.streams.sockets import HANDSHAKE_TIMEOUT_SECONDS
+from consentry.streams.spool import Spool
+from consentry.workers.messages import ReceivedStream, Segment
+
+_connections = wire.ConnectionTable()
+
+
+class _Staging:
+    def __init__(self, directory: str, input_count: int) -> None:
+        self.spools = [Spool(directory) for _ in range(input_count)]
+        self._input_index = self._segment_count = 0
+
+    def start_segment(self, input_index: int, segment: Segment) -> None:
+        sizes = [size for size in astuple(segment) if isinstance(size, int)]
+        if not all(0 < size <= wire.SEGMENT_BYTES_MAX for size in sizes):
+            raise ValueError(f"a size of {segment} is not between 1 and {wire.SEGMENT_BYTES_MAX}")
+        if len(segment.checksum) > BLOCK_CHECKSUM_BYTES:
+            raise ValueError(f"a segment's checksum has more than {BLOCK_CHECKSUM_BYTES} bytes")
+        if self._segment_count >= wire.SEGMENT_COUNT_MAX:
+            raise ValueError(f"the stream has more than {wire.SEGMENT_COUNT_MAX} segments")
+        if not 0 <= input_index < len(self.spools):
+            raise ValueError(f"input_index={input_index} was not requested")
+        self._input_index, self._segment_count = input_index, self._segment_count + 1
+        self.spools[input_index].start_segment(segment)
+
+    def write(self, data: memoryview) -> None:
+        self.spools[self._input_index].write(data)
+
+    def close(self) -> None:
+        for spool in self.spools:
+            spool.get_contents().file.close()
+
+
+async def connect(connection_id: int, tcp_socket: socket.socket, node: NodeId) -> None:
+    identity = wire.get_identity()
+    try:
+        _, connection = await asyncio.get_running_loop().create_connection(
+            wire.DataConnection,
+            sock=tcp_socket,
+            ssl=identity.get_client_context(node.member),
+            server_hostname=identity.server_name,
+            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
+        )
+    except (OSError, ConsentryError) as error:
+        raise UnavailableError(f"the TLS handshake with {node} failed: {error!r}") from None
+    connection.authenticate(node)
+    _connections.add(connection_id, connection)
+
+
+def get_progress(connection_id: int) -> tuple[int, int]:
+    """Return the staged and the received bytes of the stream in progress."""
+    connection = _connections.get(connection_id)
+    spools = connection.sink.spools if isinstance(connection.sink, _Staging) else []
+    return sum(spool.byte_count for spool in spools), connection.received_bytes
+
+
+async def pull(
+    connection_id: int, request: bytes, input_count: int, directory: str
+) -> tuple[ReceivedStream | None, ErrorInfo | None]:
+    """Return the staged stream or the owner's error. After either the connection is reusable."""
+    connection = _connections.get(connection_id)
+    staging = connection.sink = _Staging(directory, input_count)
+    digest = connection.digest = wire.StreamDigest()
+    connection.received_bytes = 0
+    connection.write_message(wire.StreamRequest(wire.PROTOCOL_VERSION, request))
+    try:
+        message = await connection.read_message()
+        if isinstance(message, wire.Trailer):
+            if (message.row_count, message.checksum) != (digest.row_count, digest.hasher.digest()):
+                raise connection.abort("the trailer does not match the row count and checksum")
+            if message.estimates and (digest.row_count or len(message.estimates) != input_count):
+                raise connection.abort("the trailer's estimates do not match the request")
+        elif not isinstance(message, wire.Failure):
+            raise connection.abort(f"unexpected {type(message).__name__}")
+    except ConsentryError:
+        staging.close()
+        raise
+    connection.write_message(wire.Confirmation(message.nonce))
+    if isinstance(message, wire.Failure):
+        staging.close()
+        return None, message.error
+    if message.estimates:
+        staging.close()
+        return ReceivedStream([], message.estimates), None
+    return ReceivedStream([spool.get_contents() for spool in staging.spools], ()), None

@@ -1,0 +1,91 @@
+"""Writes to accepted data connections what the node passes it. It runs no SQL."""
+
+import asyncio
+import io
+import socket
+from collections.abc import AsyncIterator
+
+from consentry.model.errors import ErrorInfo, InvalidRequestError, UnavailableError
+from consentry.model.identity import NodeId
+from consentry.streams import protocol as wire
+from consentry.streams.sockets import HANDSHAKE_TIMEOUT_SECONDS, STALL_TIMEOUT_SECONDS
+from consentry.workers.checksums import read_segment
+from consentry.workers.interface import InputEstimate
+from consentry.workers.messages import Segment
+
+_connections = wire.ConnectionTable()
+
+
+async def accept(index: int, tcp_socket: socket.socket) -> NodeId:
+    connection = wire.DataConnection()
+    try:
+        await asyncio.get_running_loop().connect_accepted_socket(
+            lambda: connection,
+            tcp_socket,
+            ssl=wire.get_identity().get_server_context(),
+            ssl_handshake_timeout=HANDSHAKE_TIMEOUT_SECONDS,
+        )
+    except OSError as error:
+        raise UnavailableError(f"the TLS handshake failed: {error!r}") from None
+    peer = connection.authenticate()
+    _connections.add(index, connection)
+    return peer
+
+
+async def read_requests(index: int) -> AsyncIterator[bytes]:
+    """Yield each request once the previous stream has ended, until the connection fails."""
+    connection = _connections.get(index)
+    while True:
+        message = await connection.read_message()
+        if not isinstance(message, wire.StreamRequest):
+            raise connection.abort(f"expected a StreamRequest, got {type(message).__name__}")
+        if message.version != wire.PROTOCOL_VERSION:
+            error = InvalidRequestError(
+                f"stream protocol version {message.version} is not supported; "
+                f"expected {wire.PROTOCOL_VERSION}"
+            )
+            await send_error(index, error.to_info())
+            raise error
+        connection.is_streaming, connection.digest = True, wire.StreamDigest()
+        yield message.body
+        await connection.wait_until_idle()
+
+
+def send_heartbeat(index: int) -> None:
+    _connections.get(index).write_heartbeat()
+
+
+async def send_error(index: int, error: ErrorInfo) -> None:
+    await _end_stream(_connections.get(index), wire.Failure(error))
+
+
+async def send_segment(
+    index: int, input_index: int, segment: Segment, file: io.FileIO, offset: int
+) -> None:
+    """Return once the connection has taken the segment's last byte."""
+    with file:
+        data = read_segment(file, segment, offset)
+    await _connections.get(index).queue_segment(input_index, segment, memoryview(data))
+
+
+async def send_trailer(index: int, estimates: tuple[InputEstimate, ...]) -> None:
+    """Return only once the receiver has confirmed the stream."""
+    connection = _connections.get(index)
+    digest = connection.digest
+    await _end_stream(connection, wire.Trailer(digest.row_count, digest.hasher.digest(), estimates))
+
+
+async def _end_stream(
+    connection: wire.DataConnection, message: wire.Trailer | wire.Failure
+) -> None:
+    connection.write_message(message)
+    timer = asyncio.get_running_loop().call_later(
+        STALL_TIMEOUT_SECONDS, connection.abort, "the receiver did not confirm the stream"
+    )
+    try:
+        reply = await connection.read_message()
+    finally:
+        timer.cancel()
+    if reply != wire.Confirmation(message.nonce):
+        raise connection.abort("the receiver's reply does not confirm the stream")
+    connection.end_stream()

@@ -1,0 +1,370 @@
+"""Changes a table without reloading it. Each change is one audited version of the catalog."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+from typing import Any
+
+from msgspec.structs import replace
+
+from consentry.contracts.table_rules import (
+    UNDETERMINED_TYPE,
+    ColumnRequest,
+    DeletionRequest,
+    LoadInfo,
+    TableChange,
+    check_column_names,
+    normalize_table_name,
+)
+from consentry.ir.plan import Column
+from consentry.ledger.requests import UNRECORDED, RequestOutcome
+from consentry.model.encoding import compute_digest
+from consentry.model.errors import (
+    ConflictError,
+    InvalidRequestError,
+    NotFoundError,
+    StaleRequestError,
+)
+from consentry.model.identity import User
+from consentry.model.part_files import CorruptPartError
+from consentry.runtime.cache import LruCache
+from consentry.runtime.environment import Environment
+from consentry.runtime.tasks import gather_or_cancel
+from consentry.tables.catalog import VersionedCatalog
+from consentry.tables.change_lock import RESERVATION_SECONDS
+from consentry.tables.parts import PartStore
+from consentry.tables.purging import PurgedHistory, delete_history, record_purge
+from consentry.tables.records import CatalogVersion, Part, Snapshot
+from consentry.tables.removal import Removal, RowRemover
+from consentry.tables.retention import check_uploads
+from consentry.tables.staleness import check_expected_snapshot
+from consentry.wire.records import EventRecord
+from consentry.wire.storage import TableInfo
+from consentry.workers.interface import Engine
+
+_TASK_MODULE = "tables.mutation_tasks"
+_STALE_REMOVER_COUNT_MAX = 8
+
+# Receives the current version and the table's snapshot, and returns their successors.
+_Edit = Callable[[CatalogVersion, Snapshot], Awaitable[tuple[CatalogVersion, Snapshot]]]
+
+
+class TableUpkeep:
+    def __init__(
+        self, environment: Environment, catalog: VersionedCatalog, parts: PartStore, engine: Engine
+    ) -> None:
+        self._environment = environment
+        self._catalog = catalog
+        self._parts = parts
+        self._engine = engine
+        # By table, condition and the snapshot id of a refusal. Only the immediate retry of a stale
+        # deletion reuses its parts, since a condition may depend on the time.
+        self._stale_removers: LruCache[tuple[str, str, str | None], RowRemover] = LruCache(
+            _STALE_REMOVER_COUNT_MAX
+        )
+
+    async def list_loads(self, name: str) -> list[LoadInfo]:
+        """Return the table's recent loads that have not been undone, newest first.
+
+        The list ends before a load whose snapshot is lost, so that its first is always the latest.
+        """
+        snapshot = await self._read_table(await self._catalog.read_current(), name)
+        loads = snapshot.loads[::-1]
+        originals = await gather_or_cancel(
+            self._catalog.find_snapshot(load.load_id) for load in loads
+        )
+        infos = []
+        for load, original in zip(loads, originals, strict=True):
+            if original is None:
+                break
+            infos.append(
+                LoadInfo(
+                    load.load_id,
+                    "replace" if original.replaced_snapshot_id else "append",
+                    load.row_count,
+                    original.table.loaded_at,
+                    original.table.loaded_by,
+                )
+            )
+        return infos
+
+    async def undo_load(
+        self,
+        user: User,
+        name: str,
+        load_id: str,
+        expected_snapshot_id: str | None = None,
+        outcome: RequestOutcome = UNRECORDED,
+    ) -> TableChange:
+        """Remove the rows of an append, or restore the contents that a load replaced."""
+        user.require_role("admin")
+        remover = RowRemover(self._parts)
+
+        async def edit(version: CatalogVersion, base: Snapshot) -> tuple[CatalogVersion, Snapshot]:
+            if all(load.load_id != load_id for load in base.loads):
+                raise NotFoundError(
+                    f"{load_id=} is not among the recent loads of table {name!r}, which "
+                    "`consentry table history` lists"
+                )
+            original = await self._catalog.read_snapshot(load_id)
+            if original.replaced_snapshot_id is None:
+                remover.set_version(version)
+                removal = await remover.remove_load(base, load_id)
+                snapshot = await self._apply_removal(user, version, base, removal)
+                return version, await self._reset_inferred_types(snapshot)
+            replaced = await self._catalog.read_snapshot(original.replaced_snapshot_id)
+            is_deleted = set(await self._parts.select_undeleted(replaced.parts)) < set(
+                replaced.parts
+            )
+            _check_restorable(version, base, original, is_deleted)
+            restored = self._derive_snapshot(user, replaced, removal_version=version.number + 1)
+            restored_ids = (*version.restored_snapshot_ids, restored.table.snapshot_id)
+            return replace(version, restored_snapshot_ids=restored_ids), restored
+
+        change_id = compute_digest(("table_undo", name.lower(), load_id))
+        base, snapshot, _ = await self._commit(
+            user,
+            name,
+            "table_undo",
+            change_id,
+            edit,
+            expected_snapshot_id,
+            outcome,
+            load_id=load_id,
+        )
+        row_count = next(load.row_count for load in base.loads if load.load_id == load_id)
+        return TableChange(snapshot.table, row_count)
+
+    async def add_column(
+        self, user: User, name: str, request: ColumnRequest, outcome: RequestOutcome = UNRECORDED
+    ) -> TableInfo:
+        """Add a column that is NULL in the existing rows. No part is read or written."""
+        user.require_role("admin")
+        sql_type = await self._engine.run_task(f"{_TASK_MODULE}:resolve_type", (request.type,), str)
+
+        async def edit(version: CatalogVersion, base: Snapshot) -> tuple[CatalogVersion, Snapshot]:
+            names = [column.name for column in base.table.columns]
+            if request.name.lower() in map(str.lower, names):
+                raise ConflictError(f"table {name!r} already has a column {request.name!r}")
+            check_column_names([*names, request.name])
+            columns = (*base.table.columns, Column(request.name, sql_type))
+            base = replace(base, table=replace(base.table, columns=columns))
+            return version, self._derive_snapshot(user, base, is_edited=True)
+
+        change_id = self._get_change_id("table_add_column", user, request.request_id)
+        _, snapshot, _ = await self._commit(
+            user,
+            name,
+            "table_add_column",
+            change_id,
+            edit,
+            request.expected_snapshot_id,
+            outcome,
+            column=request.name,
+            type=sql_type,
+        )
+        return snapshot.table
+
+    async def delete_rows(
+        self, user: User, name: str, request: DeletionRequest, outcome: RequestOutcome = UNRECORDED
+    ) -> tuple[TableChange, int]:
+        """Return the change and its catalog version. A purge continues in `delete_purged_parts`."""
+        user.require_role("admin")
+        remover_key = name, request.where, request.expected_snapshot_id
+        remover = self._stale_removers.get(remover_key) or RowRemover(self._parts)
+        self._stale_removers.discard(remover_key)
+        checked_columns = None
+
+        async def remove_rows(base: Snapshot) -> Removal:
+            nonlocal checked_columns
+            if base.table.columns != checked_columns:
+                arguments = (base.table.columns, request.where)
+                await self._engine.run_task(
+                    f"{_TASK_MODULE}:check_condition", arguments, type(None)
+                )
+                checked_columns = base.table.columns
+            return await remover.remove_matches(base, request.where, self._environment.get_time())
+
+        async def edit(version: CatalogVersion, base: Snapshot) -> tuple[CatalogVersion, Snapshot]:
+            remover.set_version(version)
+            removal = await remove_rows(base)
+            snapshot = replace(
+                await self._apply_removal(user, version, base, removal), is_edited=True
+            )
+            return (
+                await record_purge(self._catalog, self._parts, version, snapshot)
+                if request.purge
+                else (version, snapshot)
+            )
+
+        # The parts are written before the change takes its turn, so that loads continue meanwhile.
+        # Only `edit` refuses: here, another copy of this request may have purged the parts.
+        with suppress(InvalidRequestError, NotFoundError, CorruptPartError, StaleRequestError):
+            current = await self._catalog.read_current()
+            first_base = await self._read_table(current, name)
+            await check_expected_snapshot(
+                self._catalog,
+                current,
+                first_base.table.name,
+                request.expected_snapshot_id,
+                first_base,
+            )
+            remover.set_version(current)
+            await remove_rows(first_base)
+        change_id = self._get_change_id("table_delete", user, request.request_id)
+        try:
+            base, snapshot, number = await self._commit(
+                user,
+                name,
+                "table_delete",
+                change_id,
+                edit,
+                request.expected_snapshot_id,
+                outcome,
+                where=request.where,
+                purge=request.purge,
+            )
+        except StaleRequestError as error:
+            retry_key = name, request.where, error.snapshot_id
+            self._stale_removers.put(retry_key, remover)
+            loop = asyncio.get_running_loop()
+            loop.call_later(RESERVATION_SECONDS, self._stale_removers.discard, retry_key)
+            raise
+        return TableChange(snapshot.table, base.table.row_count - snapshot.table.row_count), number
+
+    async def delete_purged_parts(self, catalog_version: int) -> tuple[TableInfo, PurgedHistory]:
+        """Delete what the purge that `catalog_version` has committed covers at this member."""
+        version = await self._catalog.read_version(catalog_version)
+        assert version.event is not None
+        snapshot = await self._catalog.read_snapshot(version.event.details["snapshot_id"])
+        return snapshot.table, await delete_history(self._catalog, self._parts, version, snapshot)
+
+    async def _reset_inferred_types(self, snapshot: Snapshot) -> Snapshot:
+        """Take the type from each column that got it from an append, and has no value left."""
+        names, columns = snapshot.inferred_columns, snapshot.table.columns
+        if names and snapshot.parts:
+            task = f"{_TASK_MODULE}:list_valueless_columns"
+            names = await self._parts.scan(task, snapshot.parts, (columns, names), tuple[str, ...])
+        if names:  # DuckDB cannot read a struct as one with other fields, even if it is all NULL.
+            uploads = await self._parts.read_uploads([part.blob.blob_id for part in snapshot.parts])
+            struct_names = {
+                column.name.lower()
+                for upload in uploads
+                for column in upload.columns
+                if "STRUCT(" in column.type
+            }
+            names = tuple(name for name in names if name.lower() not in struct_names)
+        columns = tuple(
+            Column(item.name, UNDETERMINED_TYPE) if item.name in names else item for item in columns
+        )
+        return replace(
+            snapshot,
+            table=replace(snapshot.table, columns=columns),
+            inferred_columns=tuple(name for name in snapshot.inferred_columns if name not in names),
+        )
+
+    async def _commit(
+        self,
+        user: User,
+        name: str,
+        kind: str,
+        change_id: str,
+        edit: _Edit,
+        expected_snapshot_id: str | None,
+        outcome: RequestOutcome,
+        **arguments: Any,
+    ) -> tuple[Snapshot, Snapshot, int]:
+        """Apply `edit` once per `change_id`.
+
+        Returns the snapshots before and after it, and the number of its catalog version.
+        """
+        name = normalize_table_name(name)
+        request_details = {"table": name, **arguments}
+
+        async def create_successor(current: CatalogVersion) -> CatalogVersion:
+            base = await self._read_table(current, name)
+            check_successor = partial(
+                check_expected_snapshot, self._catalog, current, name, expected_snapshot_id
+            )
+            await check_successor(base)
+            version, snapshot = await edit(current, base)
+            await check_successor(snapshot)
+            snapshot = replace(snapshot, barrier_version=current.barrier_versions.get(name, 0))
+            await self._catalog.write_snapshot(snapshot)
+            details = {
+                **request_details,
+                "row_count_before": base.table.row_count,
+                "row_count_after": snapshot.table.row_count,
+                "previous_snapshot_id": base.table.snapshot_id,
+                "snapshot_id": snapshot.table.snapshot_id,
+            }
+            return replace(
+                version,
+                snapshot_ids={**current.snapshot_ids, name: snapshot.table.snapshot_id},
+                event=EventRecord(kind, user.name, details),
+            )
+
+        recorded = await self._catalog.commit_change(
+            change_id, create_successor, outcome, expected_snapshot_id=expected_snapshot_id
+        )
+        if not request_details.items() <= recorded.items():
+            raise ConflictError(f"request_id was used for another change of {recorded['table']!r}")
+        snapshot_ids = (recorded["previous_snapshot_id"], recorded["snapshot_id"])
+        base, snapshot = await self._catalog.read_snapshots(snapshot_ids)
+        return base, snapshot, recorded["catalog_version"]
+
+    async def _read_table(self, version: CatalogVersion, name: str) -> Snapshot:
+        snapshot_id = version.snapshot_ids.get(normalize_table_name(name))
+        if snapshot_id is None:
+            raise NotFoundError(f"table {name!r} does not exist")
+        return await self._catalog.read_snapshot(snapshot_id)
+
+    def _get_change_id(self, kind: str, user: User, request_id: str | None) -> str:
+        return compute_digest((kind, user.name, request_id or self._environment.create_id()))
+
+    async def _apply_removal(
+        self, user: User, version: CatalogVersion, base: Snapshot, removal: Removal
+    ) -> Snapshot:
+        await check_uploads(self._parts, version, removal.uploads, self._environment.get_time())
+        is_unchanged = removal.loads == base.loads and removal.parts == base.parts
+        removal_version = base.removal_version if is_unchanged else version.number + 1
+        return self._derive_snapshot(
+            user, base, removal.parts, loads=removal.loads, removal_version=removal_version
+        )
+
+    def _derive_snapshot(
+        self, user: User, base: Snapshot, parts: tuple[Part, ...] | None = None, **changes: Any
+    ) -> Snapshot:
+        parts = base.parts if parts is None else parts
+        table = replace(
+            base.table,
+            snapshot_id=self._environment.create_id(),
+            row_count=sum(part.row_count for part in parts),
+            byte_count=sum(part.blob.byte_count for part in parts),
+            loaded_at=self._environment.get_time(),
+            loaded_by=user.name,
+        )
+        return replace(
+            base, table=table, parts=parts, replaced_snapshot_id=None, purge=None, **changes
+        )
+
+
+def _check_restorable(
+    version: CatalogVersion, current: Snapshot, original: Snapshot, is_deleted: bool
+) -> None:
+    problem, replacement = None, original.table
+    times = {item.catalog_version: item.corrected_time for item in version.time_corrections}
+    if current.is_edited:
+        problem = "rows have been deleted or a column has been added since, which that would revert"
+    elif times.get(original.removal_version, replacement.loaded_at) <= version.retained_since:
+        problem = "the replaced data is older than the retention period"
+    elif is_deleted:
+        problem = "the replaced data has been deleted"
+    elif len(current.loads) > 1:
+        problem = f"{len(current.loads) - 1} later load(s) have to be undone first"
+    if problem:
+        raise ConflictError(
+            f"load {replacement.snapshot_id} replaced table {replacement.name!r}, and the earlier "
+            f"contents cannot be restored: {problem}"
+        )

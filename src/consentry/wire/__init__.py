@@ -1,0 +1,1 @@
+"""The documents and records that members sign, exchange and store."""

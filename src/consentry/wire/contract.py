@@ -1,0 +1,170 @@
+"""The contract: as an analyst writes it (draft) and as members sign and approve it."""
+
+from typing import Any
+
+from msgspec import Struct, field
+
+from consentry.ir.plan import Parameter, PlanRequest
+from consentry.model.encoding import Tagged
+from consentry.wire.flows import Flows, FragmentFlow, JoinKeyFlow
+
+# Version 2 added key flows. Version 3 has no planner version, and no SQL in its flows.
+CONTRACT_FORMAT_VERSION = 3
+
+# Like `MIN_GROUP_SIZE_PARAMETER`, the escrow binds these to the conditions of the same name.
+MIN_RESULT_GROUP_SIZE_PARAMETER = "_min_result_group_size"
+STRICT_GROUPS_PARAMETER = "_strict_groups"
+
+
+class Conditions(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    max_result_rows: int | None = None
+    min_group_size: int | None = None
+    pre: tuple[str, ...] = ()  # CEL, evaluated at each owner
+    post: tuple[str, ...] = ()  # SQL over the relation `result`
+    strict_groups: bool = False  # A rule's approval adds this to `min_group_size`
+    # Under a `GroupGuard`, a `min_group_size` that no owner's policy sets. It also covers the
+    # subjects of the tables that the guard does not list. Only a node sets it.
+    min_result_group_size: int = 1
+
+    @property
+    def allows_single_values(self) -> bool:
+        return (self.min_group_size or 1) <= 1
+
+    def merge(self, other: "Conditions") -> "Conditions":
+        """Return the strictest combination of both."""
+        row_limits = [n for n in (self.max_result_rows, other.max_result_rows) if n is not None]
+        group_sizes = [n for n in (self.min_group_size, other.min_group_size) if n is not None]
+        return Conditions(
+            min(row_limits, default=None),
+            max(group_sizes, default=None),
+            tuple(dict.fromkeys(self.pre + other.pre)),
+            tuple(dict.fromkeys(self.post + other.post)),
+            self.strict_groups or other.strict_groups,
+            max(self.min_result_group_size, other.min_result_group_size),
+        )
+
+    def cover_all_tables(self, computation: PlanRequest) -> "Conditions":
+        """Return these conditions with a `min_group_size` that no `GroupGuard` narrows."""
+        guard = computation.group_guard
+        tables = ((item.owner, item.table) for item in computation.tables if item.subject)
+        if guard is None or all(key in guard.tables for key in tables):
+            return self
+        return self.merge(Conditions(min_result_group_size=self.min_group_size or 1))
+
+    def implies(self, other: "Conditions") -> bool:
+        """Return whether every result that meets these output conditions also meets `other`."""
+        merged = self.merge(other)
+        return (
+            merged.max_result_rows == self.max_result_rows
+            and merged.min_group_size == self.min_group_size
+            and merged.strict_groups == self.strict_groups
+            and merged.min_result_group_size == self.min_result_group_size
+            and set(other.post) <= set(self.post)
+        )
+
+
+class Function(Struct, frozen=True, forbid_unknown_fields=True):
+    """A Python contract function, pinned by the source of its module."""
+
+    name: str
+    source: str
+
+
+class ReuseDraft(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    save: tuple[str, ...]
+    retention: str | None = None  # Default: `valid_for`
+    purposes: tuple[str, ...] = ()
+    recipients: tuple[str, ...] = ()
+
+
+class ContractDraft(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """The document that an analyst submits."""
+
+    purpose: str
+    owners: tuple[str, ...]
+    title: str = ""
+    case_reference: str | None = None
+    legal_basis: str | None = None
+    recipients: tuple[str, ...] = ()  # "bank_01" (its analysts) or "bank_01/<user>"
+    escrows: tuple[str, ...] = ()
+    approvers: tuple[str, ...] = ()  # In addition to the owners and the requester's member
+    valid_for: str = "24h"
+    max_runs: int = 1
+    parameters: dict[str, Any] = {}
+    sql: str | None = None
+    function: Function | None = None
+    inputs: dict[str, str] = {}  # Named SELECT statements that `function` may read
+    conditions: Conditions = Conditions()
+    reuse: ReuseDraft | None = None
+    share_join_keys: tuple[str, ...] = ()  # `[owner.]table.column`
+    omit_small_groups: bool = False  # Groups below `min_group_size` then do not refuse the run
+    retain_inputs: bool = True  # If false, the run adds nothing to an escrow's retained inputs
+
+
+class ReuseTerms(Struct, frozen=True):
+    retention_seconds: float
+    purposes: tuple[str, ...]
+    recipients: tuple[str, ...]
+
+    def admits(self, contract: "Contract") -> bool:
+        return contract.purpose in self.purposes and all(
+            is_recipient(recipient, self.recipients) for recipient in contract.recipients
+        )
+
+
+class Contract(Tagged, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+    """The canonical document. Its id is the SHA-256 of its signed encoding."""
+
+    tag = "Contract"
+    format_version: int
+    title: str
+    purpose: str
+    case_reference: str | None = None
+    legal_basis: str | None = None
+    requester: str  # Member
+    requester_user: str
+    owners: tuple[str, ...]
+    approvers: tuple[str, ...]  # Includes the owners and `requester`
+    recipients: tuple[str, ...]
+    escrows: tuple[str, ...]
+    computation: PlanRequest
+    # By owner: identifies all columns of its tables in the catalog that `computation` is based on
+    schema_digests: dict[str, str] = field(default_factory=dict)
+    # By approver that has been held: the nonce of its latest hold. Its next hold voids the contract
+    hold_nonces: dict[str, str] = field(default_factory=dict)
+    function: Function | None = None
+    parameters: tuple[Parameter, ...] = ()
+    plan: Flows  # The approved upper bound. `consent.plans` derives what a run executes.
+    conditions: Conditions = Conditions()
+    reuse: ReuseTerms | None = None
+    retain_inputs: bool = True
+    max_runs: int
+    created_at: float
+    expires_at: float
+    nonce: str
+
+    @property
+    def recipient_members(self) -> list[str]:
+        return list(dict.fromkeys(recipient.partition("/")[0] for recipient in self.recipients))
+
+    def get_fragments(self, member: str) -> list[FragmentFlow]:
+        """Return what may leave `member`: nothing unless it is an owner."""
+        return self.plan.get_fragments(member) if member in self.owners else []
+
+    def get_tables(self, member: str) -> list[str]:
+        return sorted({fragment.table for fragment in self.get_fragments(member)})
+
+    def get_key_flows(self, member: str) -> list[JoinKeyFlow]:
+        """Return the flows whose keys include values of `member`."""
+        names = {fragment.name for fragment in self.get_fragments(member)}
+        return [flow for flow in self.plan.key_flows if flow.source_fragment in names]
+
+    def get_key_receivers(self, *flows: JoinKeyFlow) -> list[str]:
+        """Return the owners to which the escrow sends the keys of any of `flows`."""
+        owners = {self.plan.get_fragment(flow.target_fragment).owner for flow in flows}
+        return [owner for owner in self.owners if owner in owners or None in owners]
+
+
+def is_recipient(recipient: str, recipients: tuple[str, ...]) -> bool:
+    """Return whether `recipients` includes `recipient`, a member or a `<member>/<user>` name."""
+    return recipient in recipients or recipient.partition("/")[0] in recipients

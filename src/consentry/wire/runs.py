@@ -1,0 +1,69 @@
+"""A run and its one outcome, as the requester's ledger stores them."""
+
+from msgspec import Struct
+
+from consentry.model.errors import ErrorInfo
+from consentry.model.identity import NodeId
+from consentry.wire.contract import Conditions
+from consentry.wire.signing import Signed
+from consentry.wire.views import RunEvent, Timings
+
+
+def get_run_key(run_id: str) -> str:
+    return f"run/{run_id}"
+
+
+def get_outcome_key(run_id: str) -> str:
+    """Return the key of the outcome, which also closes the open run record."""
+    return f"closed/{get_run_key(run_id)}"
+
+
+def get_proposal_key(run_id: str) -> str:
+    """Return the key of some proposed `Outcome`, which is on a majority before any is chosen."""
+    return f"proposed_outcome/{run_id}"
+
+
+def get_requester(run_id: str) -> str:
+    """Return the member of a run id, which has the form `<member>.<digest>`."""
+    return run_id.partition(".")[0]
+
+
+class RunRecord(Struct, frozen=True):
+    run_id: str
+    contract_id: str
+    title: str
+    user: str
+    recipients: tuple[str, ...]
+    request_digest: str  # Detects the reuse of an idempotency key for another request
+    gateway_index: int  # The first node in the order of driver takeover
+    submitted_at: float
+    planning_seconds: float = 0.0
+
+
+class RefusedSubmission(Struct, frozen=True):
+    """Stored instead of a `RunRecord`, outside the group of runs. No run has that id."""
+
+    request_id: str | None
+    error: ErrorInfo
+
+
+class ResultReference(Struct, frozen=True):
+    """Names a stored result by a random id, since a digest would disclose its content."""
+
+    escrow: str
+    result_id: str
+    node_index: int  # The node that computed it, and so has a local copy
+    slot: int
+    approvers: tuple[NodeId, ...]  # For each approver, the node to ask first
+    origin_ids: tuple[str, ...]
+    reused_labels: tuple[str, ...]
+    # Those that the result was checked against. None in records of releases up to 0.3.0
+    conditions: Conditions | None = None
+
+
+class Outcome(Struct, frozen=True, omit_defaults=True):
+    result: ResultReference | None = None
+    refusal: ErrorInfo | None = None
+    events: tuple[RunEvent, ...] = ()
+    approvals: tuple[Signed, ...] = ()  # Kept as the requester's evidence of each `Approval`
+    timings: Timings = {}

@@ -1,0 +1,53 @@
+"""References to stored data: blobs, table snapshots and the catalog."""
+
+from msgspec import Struct
+
+from consentry.ir.plan import Column
+from consentry.wire.holds import HoldId
+
+DISK_RESERVE_BYTES = 1 << 30  # Free space that jobs and their results leave to the ledger
+
+
+class Blob(Struct, frozen=True):
+    """An immutable file: a table part, an encrypted result or an encrypted saved step."""
+
+    blob_id: str  # Random
+    byte_count: int
+    checksum: str  # BLAKE3 of the file, hexadecimal
+
+
+class TableInfo(Struct, frozen=True):
+    """The current snapshot of a table. Only `name` and `columns` are published."""
+
+    name: str
+    columns: tuple[Column, ...]
+    snapshot_id: str  # Random
+    row_count: int
+    byte_count: int  # Size of the Parquet parts
+    loaded_at: float
+    loaded_by: str
+
+
+class PublishedTable(Struct, frozen=True, omit_defaults=True):
+    name: str
+    columns: tuple[Column, ...]
+    subject: str | None = None
+    has_min_group_size: bool = False  # The owner's policy can add that condition
+
+
+class Catalog(Struct, frozen=True):
+    """What a member publishes to the alliance. Nothing in it is derived from rows."""
+
+    member: str
+    tables: tuple[PublishedTable, ...]
+    trusted_escrows: tuple[str, ...]  # "*" matches any member
+    revoked_members: tuple[str, ...]  # Revoked as an escrow or counterparty
+    host_for: tuple[str, ...]
+    hold_id: HoldId = HoldId()  # Of its latest hold, which a new contract must name
+
+
+class PartDescription(Struct, frozen=True):
+    """The contents of a Parquet file, as DuckDB reads it."""
+
+    columns: tuple[Column, ...]
+    row_count: int

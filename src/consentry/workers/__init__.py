@@ -1,0 +1,1 @@
+"""Worker processes: the fork server, pools, the sandbox and their DuckDB instance."""

@@ -1,0 +1,58 @@
+"""Starts the process that imports DuckDB and Arrow once and forks workers on request.
+
+A template holds no key and no data, so several nodes on one machine may share one. It exits when
+the last holder of its socket closes it.
+"""
+
+import os
+import socket
+import subprocess
+import sys
+from dataclasses import dataclass
+
+# Contract functions can read the environment, so a template inherits only these variables.
+_INHERITED_VARIABLES = ("HOME", "LD_LIBRARY_PATH", "PYTHONHOME", "PYTHONPATH", "PYTHONUSERBASE")
+_FIXED_VARIABLES = {
+    "TZ": "UTC",
+    "PYTHONUTF8": "1",
+    # A process with threads cannot fork safely.
+    "OPENBLAS_NUM_THREADS": "1",
+    "OMP_NUM_THREADS": "1",
+    "JE_ARROW_MALLOC_CONF": "background_thread:false",
+    # Arrow's default allocator reserves 1 GiB, which would count against a memory limit.
+    "ARROW_DEFAULT_MEMORY_POOL": "system",
+    # Keep freed batches mapped: a page fault costs more than filling the page.
+    "MALLOC_MMAP_THRESHOLD_": str(32 << 20),
+    "MALLOC_TRIM_THRESHOLD_": str(32 << 20),
+    # With any finite delay, jemalloc returns a large hash table's pages at once.
+    "DUCKDB_JE_MALLOC_CONF": "dirty_decay_ms:-1",
+}
+
+
+@dataclass(frozen=True)
+class Template:
+    request_socket: socket.socket
+    process: "subprocess.Popen[bytes]"
+
+    def fileno(self) -> int:
+        return self.request_socket.fileno()
+
+    def close(self) -> None:
+        self.request_socket.close()
+
+
+def start_template(process_count: int = 1, stderr: int | None = subprocess.DEVNULL) -> Template:
+    """Return at once. Requests wait until one of the `process_count` processes is ready."""
+    request_socket, template_socket = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    environment = {name: os.environ[name] for name in _INHERITED_VARIABLES if name in os.environ}
+    with template_socket:
+        process = subprocess.Popen(
+            [sys.executable, "-P", "-m", "consentry.engine.worker_main", str(process_count)],
+            stdin=template_socket.fileno(),
+            stdout=subprocess.DEVNULL,
+            stderr=stderr,
+            env=environment | _FIXED_VARIABLES,
+            process_group=0,  # Not a new session, whose workers could not join their node's group
+        )
+    request_socket.setblocking(False)
+    return Template(request_socket, process)

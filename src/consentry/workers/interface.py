@@ -1,0 +1,473 @@
+"""The node's view of its worker processes. Imports neither DuckDB nor Arrow."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from typing import Protocol, TypeVar
+
+from msgspec import Struct
+
+from consentry.ir.plan import (
+    Column,
+    FormRequest,
+    Fragment,
+    Parameter,
+    Plan,
+    PlanRequest,
+    ReuseRequest,
+)
+from consentry.ir.stages import FragmentKeys, Stage, StagePlan, StageRequest
+from consentry.model.identity import NodeId
+from consentry.model.part_files import PartFile
+from consentry.runtime.priority import Priority
+from consentry.wire.contract import Conditions, Function
+from consentry.wire.retention import CellSet, StoredCellSet
+from consentry.wire.saved_steps import StepPiece
+from consentry.wire.storage import Blob
+
+ResultT = TypeVar("ResultT")
+
+JOIN_KEY_BYTES_MAX = 12 << 20
+
+_ARROW_BYTES_PER_STORED_BYTE = 2
+
+
+class BucketHash(Struct, frozen=True):
+    """Puts each row in the bucket `sql % bucket_count`."""
+
+    sql: str  # At an owner: from its own planner, never from a message
+    bucket_count: int
+    engine_version: str  # The worker raises `ConflictError` unless its DuckDB has this version
+
+
+class JoinKeys(Struct, frozen=True):
+    """Distinct non-NULL values of one column. An owner checks `data` and `count` before use."""
+
+    data: bytes  # A JSON array of the values as text; sorted, since their order is data too
+    count: int
+
+
+class KeyFilter(Struct, frozen=True):
+    """The content of the relation `JOIN_KEYS_RELATION`."""
+
+    key_type: str  # From the owner's own `KeyFlow`, never from a message
+    keys: JoinKeys
+
+
+class ScanEstimate(Struct, frozen=True):
+    """Stays at the owner."""
+
+    # For each of the scan's parts. Exact, but 0 if the part's bounds exclude the row filter
+    row_counts: tuple[int, ...]
+    filter_row_bytes: float  # What the row filter reads of each such row
+    output_row_bytes: float  # The Arrow size of the output, per such row
+    # For each part. If not empty, equal in all scans that compute the same rows from the part
+    content_keys: tuple[str, ...] = ()
+
+
+class CellScan(Struct, frozen=True, kw_only=True):
+    """Makes a scan output a selection, keys and missing cells, for `Workspace.load_cells`."""
+
+    filter_sql: str  # Counts the selected rows, like `Fragment.count_sql`
+    condition_sql: str | None  # Of a `LocalJoin` that narrows them
+    derivation: str  # From `find_derivation`
+    secret: bytes  # From which the keys of this table and escrow derive
+    contract_id: str
+    retained: dict[int, CellSet]  # Those whose keys may be sent, by index in the request
+    fills: dict[str, tuple[str, float]]  # By column: the term id and the expiry of new cells
+
+
+class Scan(Struct, frozen=True):
+    """Evaluates `fragment.sql` with the relation `source` bound to the given Parquet parts."""
+
+    fragment: Fragment
+    parameters: tuple[Parameter, ...]
+    table_columns: tuple[Column, ...]
+    parts: tuple[PartFile, ...]  # May be empty. A damaged one raises `CorruptPartError`
+    bucket_hash: BucketHash | None = None  # Only for `OutgoingStream.send_buckets`
+    key_filter: KeyFilter | None = None  # Required if `fragment.sql` reads `JOIN_KEYS_RELATION`
+    requester: str = ""  # "member/user". Requesters share the workers fairly
+    estimate: ScanEstimate | None = None  # From `Engine.estimate_scan`
+    stripe_count: int = 1  # Of scans like this one, which the owner's nodes run for the same input
+    expected_bytes: int | None = None  # The output's size by an earlier estimate. Spares a sample
+    cells: CellScan | None = None
+    is_selective: bool = False  # A hint that few rows of each part pass the row filter
+
+    def estimate_output_bytes(self) -> float:
+        if self.estimate is None:
+            return _ARROW_BYTES_PER_STORED_BYTE * sum(part.byte_count for part in self.parts)
+        return sum(self.estimate.row_counts) * self.estimate.output_row_bytes
+
+
+class InputEstimate(Struct, frozen=True):
+    """What an owner tells the escrow about one input, instead of sending it in one stream."""
+
+    size_class: int  # The expected Arrow size, as a power of two
+    # The part indexes at which the second and later stripes start. They have similar row counts.
+    stripe_starts: tuple[int, ...]
+    # If the owner would answer with cells: the parts whose bounds do not exclude the row filter
+    part_ids: tuple[str, ...] = ()
+
+
+class StagedPart(Struct, frozen=True):
+    """One input of a complete stream, whose row count and checksum were verified."""
+
+    part_id: str
+    byte_count: int  # Uncompressed Arrow size
+    has_cells: bool = False  # Only `Workspace.load_cells` can read it
+
+
+class StagedStream(Struct, frozen=True):
+    """Either of the two has one item for each requested input, and the other is empty."""
+
+    parts: tuple[StagedPart, ...]
+    estimates: tuple[InputEstimate, ...] = ()
+
+
+class SetRead(Struct, frozen=True, array_like=True):
+    """Asks another node of the escrow for the selected cells of one of its sets."""
+
+    set_index: int  # In `CellLoad.retained`
+    object_id: str
+    stored: StoredCellSet
+    selection: bytes
+    keys: dict[str, bytes]  # By column
+
+
+class CellLoad(Struct, frozen=True, kw_only=True):
+    part: StagedPart  # The output of a scan with a `CellScan`
+    columns: tuple[Column, ...]
+    retained: list[tuple[str, StoredCellSet]]  # As in the request, with the id of each one's object
+    local_ids: tuple[str, ...]  # Those of the objects that are on this node
+    # For each node that has answered `LoadedCells.reads`: their set indexes, and its answer
+    copies: list[tuple[list[int], StagedPart]] = []
+    object_id: str  # For the new cells that have a term
+    object_bytes_max: int  # Past this size, or on a full disk, no new cell is kept
+    requester: str
+    run_bytes: int  # The load queues by this size
+
+
+class LoadedCells(Struct, frozen=True):
+    part: StagedPart | None  # None if there are `reads`, or if `object_ids` are damaged
+    object_ids: list[str] = []  # Those that were read
+    reads: list[SetRead] = []  # The load must be repeated with the answers to these
+    stored: list[StoredCellSet] = []  # The contents of the new object
+    object_bytes: int = 0
+
+
+class StagedInput(Struct, frozen=True):
+    fragment_name: str  # Or the name of one of `Job.relations`
+    owner: str
+    part: StagedPart
+    first_row_id: int | None = None  # By default, the ids continue from the previous input's
+
+
+class Relation(Struct, frozen=True):
+    """The name and columns under which a job reads some of its inputs."""
+
+    name: str
+    columns: tuple[Column, ...]
+    has_row_ids: bool = False
+    has_owner_column: bool = False
+
+    @classmethod
+    def from_fragment(cls, fragment: Fragment, name: str | None = None) -> "Relation":
+        return cls(name or fragment.name, fragment.columns, True, fragment.owner is None)
+
+
+class StageTask(Struct, frozen=True):
+    stage: Stage
+    first_bucket: int  # No other task of the stage has it. An output without a hash stays in it
+    bucket_count: int
+    engine_version: str
+    # By input name: the task's buckets, if that input's pieces also have rows of other buckets
+    input_buckets: dict[str, tuple[int, ...]] = {}
+    piece_bytes: int = 0  # Buckets share a piece of the output, up to this mean Arrow size
+    is_local: bool = False  # Only this node reads the output, so it is not compressed
+
+
+class StepInput(Struct, frozen=True):
+    """Pieces of a saved step. A stripe from another node is a `StagedInput` with its name."""
+
+    key: bytes
+    pieces: tuple[StepPiece, ...]
+
+
+class StepTarget(Struct, frozen=True):
+    key: bytes
+    piece_prefix: str  # Of the id of each new piece
+
+
+class Job(Struct, frozen=True, kw_only=True):
+    plan: Plan
+    parameters: tuple[Parameter, ...]
+    function: Function | None
+    conditions: Conditions  # `pre` is ignored: owners evaluate it
+    inputs: tuple[StagedInput, ...]
+    saved_steps: dict[str, StepInput]  # By `ReusedStep.name`
+    memory_bytes: int
+    requester: str = ""  # "member/user". Requesters share the workers fairly
+    relations: tuple[Relation, ...] = ()  # Besides the plan's fragments: the outputs of stages
+    run_bytes: int = 0  # If the job is one task of a larger run, it queues by that run's size
+    thread_count_max: int | None = None
+    avoids_eager_rewrites: bool = False  # Set for the retry after an expression failed on a row
+    step_target: StepTarget | None = None  # Required if the plan or the stage has steps
+
+
+def count_input_bytes(inputs: Iterable[StagedInput], saved_steps: Mapping[str, StepInput]) -> int:
+    pieces = {piece for step in saved_steps.values() for piece in step.pieces}
+    names = {name for piece in pieces for name in piece.list_stripe_names()}
+    staged_bytes = sum(item.part.byte_count for item in inputs if item.fragment_name not in names)
+    return staged_bytes + sum(piece.byte_count for piece in pieces)
+
+
+class JobOutput(Struct, frozen=True):
+    result: Blob  # Encrypted Arrow IPC stream, in the node's blob directory, not yet replicated
+    row_count: int
+    steps: dict[str, StepPiece]  # By `Step.name`
+
+
+class TaskResult(Struct, frozen=True):
+    parts: dict[int, StagedPart]  # By `Piece.bucket`
+    steps: dict[str, tuple[StepPiece, ...]]  # By `Step.name`
+
+
+class OutgoingStream(Protocol):
+    """One request on a data connection, at the owner."""
+
+    @property
+    def peer(self) -> NodeId: ...
+
+    def get_byte_count(self, input_index: int) -> int:
+        """Return the bytes written for one scan. Final once `send` or `abort` has ended."""
+
+    async def run_until_reset(self, preparation: Awaitable[ResultT]) -> ResultT:
+        """Cancel `preparation`, and raise `UnavailableError`, if the stream is reset meanwhile."""
+
+    async def send(self, scans: Sequence[Scan]) -> None:
+        """Stream one scan per requested input, and return once the receiver has confirmed them.
+
+        When this raises, no byte of the stream can leave this node any more. A failed query raises
+        `RefusedError(execution_failed)` without engine text, and malformed join keys raise
+        `InvalidRequestError`. Other failures are `UnavailableError`.
+        """
+
+    async def send_buckets(self, scan: Scan, buckets: Sequence[int], run_id: str) -> None:
+        """Like `send`, with one input for each of `buckets`. All their bytes count for input 0.
+
+        The streams of one run share one evaluation of `scan`.
+        """
+
+    async def send_estimates(self, estimates: Sequence[InputEstimate]) -> None:
+        """Like `send`, with one estimate per requested input and no rows."""
+
+    async def abort(self) -> None:
+        """Return once no byte of this stream can leave this node. A later `send` raises."""
+
+
+class Workspace(Protocol):
+    """The staged inputs and workers of one attempt, at the escrow."""
+
+    async def pull(
+        self,
+        node: NodeId,
+        request: bytes,
+        input_count: int = 1,
+        is_large: bool = False,
+        stalled: asyncio.Event | None = None,
+    ) -> StagedStream:
+        """Send `request` on a data connection to `node`, and stage the stream that it returns.
+
+        `is_large` says that the stream may be long, and must not share a worker with short ones.
+        `stalled` is set while neither rows nor heartbeats arrive, and the pull then continues.
+        Raises the `ConsentryError` of the owner's handler, `DiskWriteError` if this node cannot
+        store the stream, `RefusedError` past the job's disk or time limit, or `UnavailableError`
+        for a broken stream. Cancellation resets the connection and discards the partial data.
+        """
+
+    async def load_cells(self, load: CellLoad) -> LoadedCells:
+        """Stage exactly the selected rows. Raises `UnavailableError` for a malformed answer.
+
+        Whatever the outcome, the caller must record or delete the object `load.object_id`.
+        """
+
+    async def compute(self, job: Job) -> JobOutput:
+        """Run the job in the sandbox.
+
+        Raises `RefusedError` (`execution_failed` or `postcondition_failed`) with no row data, or
+        `UnavailableError` if another node may succeed, or `DamagedStepError`.
+        """
+
+    async def compute_task(self, job: Job, task: StageTask) -> TaskResult:
+        """Stage the output of `task`, by piece. `job.relations` match the stage's inputs.
+
+        Raises the errors of `compute`, but only once smaller shares of the task have also failed.
+        """
+
+    async def send_parts(
+        self, stream: OutgoingStream, groups: Sequence[Sequence[StagedPart]], priority: Priority
+    ) -> None:
+        """Send each group as one input of `stream`, which `stop` resets."""
+
+    def divide_part(self, part: StagedPart, byte_count_max: int) -> list[StagedPart]:
+        """Replace `part` with consecutive parts of about that Arrow size. No row is copied."""
+
+    def delete_parts(self, parts: Iterable[StagedPart]) -> None:
+        """Free the disk space of `parts`. An operation that is reading one may fail."""
+
+    async def collect_keys(self, job: Job) -> JoinKeys | None:
+        """Run a plan from `Plan.create_key_plan` in the sandbox. Raises the errors of `compute`.
+
+        Returns None if the keys exceed `JOIN_KEY_COUNT_MAX` or `JOIN_KEY_BYTES_MAX`.
+        """
+
+    async def stop(self) -> None:
+        """Cancel the computation, and return once every unfinished stream is reset. Idempotent.
+
+        Later calls of `pull` and `compute` raise `UnavailableError`.
+        """
+
+    async def close(self) -> None:
+        """Like `stop`, but also wait until the workers have exited, and wipe the staged data."""
+
+
+class CellStore(Protocol):
+    """The objects of retained cells on this node's disk. It stores none of their keys."""
+
+    def list_objects(self) -> list[str]: ...
+
+    async def read_index(self, object_id: str) -> list[StoredCellSet]:
+        """Return no set if the object is missing or its index is damaged."""
+
+    async def delete_object(self, object_id: str) -> None: ...
+
+    async def send_cells(
+        self,
+        stream: OutgoingStream,
+        columns: tuple[Column, ...],
+        reads: Sequence[SetRead],
+        priority: Priority,
+    ) -> Sequence[str]:
+        """Answer `reads` with one input, or return the ids of missing or damaged objects."""
+
+
+class StepStore(Protocol):
+    """The pieces of saved steps on this node's disk. It holds none of their keys."""
+
+    @property
+    def version(self) -> str:
+        """Names the stored format, the planner and DuckDB. A step of another one is not read."""
+
+    async def list_pieces(self) -> list[str]: ...
+
+    async def delete_piece(self, piece_id: str) -> None: ...
+
+    async def send_pieces(
+        self, stream: OutgoingStream, pieces: Sequence[StepPiece], priority: Priority
+    ) -> None:
+        """Send each stripe as one input of `stream`. Raises `DamagedStepError`."""
+
+
+class Engine(Protocol):
+    @property
+    def steps(self) -> StepStore: ...
+
+    @property
+    def cells(self) -> CellStore: ...
+
+    async def find_tables(
+        self, queries: tuple[tuple[str, str], ...]
+    ) -> list[tuple[str | None, str]]:
+        """Return the (owner, table) pairs that `queries` name, in lower case. Memoized."""
+
+    async def check_draft(self, request: PlanRequest, parameters: tuple[Parameter, ...]) -> bool:
+        """Raise `InvalidContractError` for invalid SQL, or an invalid or ambiguous constant.
+
+        Returns whether the result depends on columns that the SQL does not name. Memoized.
+        """
+
+    async def create_plan(self, request: PlanRequest) -> Plan:
+        """Raises `InvalidContractError`. Memoized."""
+
+    async def check_parameter_values(
+        self, request: PlanRequest, parameters: tuple[Parameter, ...]
+    ) -> None:
+        """Raise `InvalidContractError` if these values invalidate the plan. Memoized."""
+
+    async def create_reuse_plan(self, request: ReuseRequest) -> Plan | None:
+        """Return None if no candidate is usable."""
+
+    async def create_stage_plan(self, request: StageRequest) -> StagePlan | None:
+        """Return None if the run should be one job. Memoized."""
+
+    async def find_hash_keys(self, request: PlanRequest) -> tuple[FragmentKeys, ...]:
+        """Memoized."""
+
+    async def find_variable_binding(
+        self, request: PlanRequest, owners: tuple[str, ...]
+    ) -> str | None:
+        """Return a column by which one of `owners` can rebind a name, if any. Memoized."""
+
+    async def find_form_defect(self, request: FormRequest) -> str | None:
+        """Return why the computation is not proved safe, or None if it is. Memoized."""
+
+    async def check_preconditions(self, expressions: tuple[str, ...], tables: list[str]) -> None:
+        """Raise `InvalidContractError` for an invalid expression, or a table not in `tables`."""
+
+    async def find_failed_precondition(
+        self, expressions: tuple[str, ...], row_counts: dict[str, list[int]]
+    ) -> str | None:
+        """`row_counts` has the count of each fragment, by table."""
+
+    async def check_postconditions(
+        self, statements: tuple[str, ...], result_columns: tuple[Column, ...] | None
+    ) -> None:
+        """Raise `InvalidContractError` for an invalid statement. None checks syntax only."""
+
+    async def estimate_scan(self, scan: Scan) -> Scan:
+        """Return `scan` with its `estimate`, unless it is too small to need one, or would fail."""
+
+    async def count_rows(self, scan: Scan) -> int:
+        """Return the number of table rows that pass the fragment's row filter."""
+
+    async def collect_own_keys(
+        self, scan: Scan, keys_sql: str, target_bytes: float
+    ) -> JoinKeys | None:
+        """Run a `LocalJoin.keys_sql` on the parts of `scan`. The keys stay at this node.
+
+        Returns None if they are too many, if the statement fails, or if it would cost more than
+        releasing `target_bytes`.
+        """
+
+    async def run_task(
+        self, function: str, arguments: tuple[object, ...], result_type: type[ResultT]
+    ) -> ResultT:
+        """Call `function` ("module:name") in an unsandboxed worker. Cancellation kills it.
+
+        Arguments are decoded by the function's annotations. A `ConsentryError` is re-raised; any
+        other failure raises `UnavailableError`.
+        """
+
+    def serve_streams(self, handler: Callable[[OutgoingStream, bytes], Awaitable[None]]) -> None:
+        """Call `handler` with each request on a data connection.
+
+        Nothing is sent unless the handler calls `send`. A `ConsentryError` that it raises is
+        re-raised by the peer's `pull`.
+        """
+
+    def preconnect(self, node: NodeId, stream_count: int) -> None:
+        """Open data connections to `node` in the background, for pulls that will soon follow."""
+
+    def is_path_stalled(self, node: NodeId) -> bool:
+        """Return whether a stream from `node` has stalled, and nothing has arrived since."""
+
+    def prestart_template(self) -> bool:
+        """Start the process that forks workers, which takes most of a second, unless it is running.
+
+        Returns whether it was started. It stops again if no worker is needed.
+        """
+
+    def create_workspace(self) -> Workspace:
+        """Raises `UnavailableError` if this node has no sandbox."""
+
+    async def read_result(self, result: Blob, chunk_index: int) -> tuple[bytes, bool]:
+        """Decrypt one chunk (at most 1 MiB) of a local result. Return it and whether it is last."""

@@ -1,0 +1,167 @@
+"""Enforces the limits of jobs and scans from the node process. See journal/job-limits.md.
+
+A worker cannot be relied on to do this: DuckDB accounts for only a part of its memory, and checks
+for an interrupt only between vectors.
+"""
+
+import asyncio
+import io
+import os
+import shutil
+from collections.abc import AsyncIterator, Callable, Collection
+from contextlib import asynccontextmanager
+from dataclasses import dataclass
+from functools import cache
+
+from consentry.model.errors import ConsentryError, DiskWriteError
+from consentry.runtime.interruption import allow_interruption
+from consentry.wire.storage import DISK_RESERVE_BYTES
+from consentry.workers.config import EngineConfig
+from consentry.workers.handle import Worker
+from consentry.workers.messages import LimitError, MemoryLimitError
+
+_CHECK_INTERVAL_SECONDS = 0.05
+_SHORT_ACTIVITY_SECONDS = 0.5  # Too short to fill the memory and then spill much
+# A large job is stopped this far above the reserve, so that it never leaves small ones no space.
+_LARGE_JOB_MARGIN_BYTES = 512 << 20
+_LARGE_JOB_DISK_BYTES = 64 << 20
+_SMALL_JOB_DISK_BYTES = 1 << 20  # Less than this is no threat to the reserve
+# CPU time, since on a busy host even the smallest job can take seconds.
+_DEMOTION_CPU_SECONDS = 30.0
+_CONTENDED_DEMOTION_CPU_SECONDS = 3.0
+# A function's threads count against the process limit that it shares with the node.
+_FUNCTION_THREAD_COUNT_MAX = 512
+
+
+@dataclass(frozen=True, kw_only=True, eq=False)
+class Activity:
+    """A job, a scan or an attempt's staging, and the resources that count against its limits."""
+
+    requester: str = ""
+    worker: Worker | None = None  # Runs nothing else. Its spill directory counts as disk use
+    memory_bytes_max: int = 0
+    files: Collection[io.FileIO] = ()
+    result_file: io.FileIO | None = None
+    get_staged_bytes: Callable[[], int] = int
+
+
+@dataclass(slots=True)
+class _Entry:
+    started_at: float
+    interrupt: Callable[[Exception], None]
+    initial_cpu_seconds: float | None = None  # Of the worker, at the first check
+    cpu_seconds: float = 0.0
+
+
+def format_size(byte_count: int) -> str:
+    return f"{byte_count / (1 << 20):,.0f} MiB"
+
+
+class Supervisor:
+    """Costs nothing while there is no activity, and one timer for a short one."""
+
+    def __init__(self, config: EngineConfig) -> None:
+        self._config = config
+        self._entries: dict[Activity, _Entry] = {}
+        self._timer: asyncio.TimerHandle | None = None
+
+    @asynccontextmanager
+    async def supervise(self, activity: Activity) -> AsyncIterator[None]:
+        """Past a limit, kill the worker, cancel the body and raise `LimitError`.
+
+        Raises `DiskWriteError` instead if the node's free disk space nears the ledger's reserve.
+        """
+        loop = asyncio.get_running_loop()
+        async with allow_interruption() as interrupt:
+            if activity.worker is not None:
+                self._demote_competitors(activity.requester)
+            self._entries[activity] = _Entry(loop.time(), interrupt)
+            if self._timer is None:
+                self._timer = loop.call_later(_CHECK_INTERVAL_SECONDS, self._check_activities)
+            try:
+                yield
+            finally:
+                self._entries.pop(activity, None)
+        # The activity may have ended between two checks.
+        if error := self._check_sizes(activity, _count_file_bytes(activity)):
+            raise error
+
+    def _demote_competitors(self, requester: str) -> None:
+        for activity, entry in self._entries.items():
+            if (
+                activity.requester != requester
+                and entry.cpu_seconds > _CONTENDED_DEMOTION_CPU_SECONDS
+            ):
+                _demote_worker(activity)
+
+    def _check_activities(self) -> None:
+        self._timer = None
+        if not self._entries:
+            return
+        loop = asyncio.get_running_loop()
+        self._timer = loop.call_later(_CHECK_INTERVAL_SECONDS, self._check_activities)
+        get_free_bytes = cache(lambda: shutil.disk_usage(self._config.directory).free)
+        for activity, entry in list(self._entries.items()):
+            worker, disk_bytes = activity.worker, _count_file_bytes(activity)
+            if worker is not None:
+                if loop.time() - entry.started_at > _SHORT_ACTIVITY_SECONDS:
+                    disk_bytes += worker.get_spill_bytes()
+                _record_cpu_time(entry, worker)
+            error: ConsentryError | None = self._check_sizes(activity, disk_bytes)
+            if worker is not None and worker.get_private_bytes() > activity.memory_bytes_max:
+                error = MemoryLimitError("the memory limit")
+            elif worker is not None and _has_too_many_threads(worker):
+                error = LimitError(f"the limit of {_FUNCTION_THREAD_COUNT_MAX} threads")
+            elif disk_bytes > _SMALL_JOB_DISK_BYTES and get_free_bytes() < _get_floor(disk_bytes):
+                error = error or DiskWriteError("the node's disk has no free space for the job")
+            if error := error or self._check_duration(loop.time() - entry.started_at):
+                if worker is not None:
+                    worker.kill()
+                del self._entries[activity]
+                entry.interrupt(error)
+
+    def _check_sizes(self, activity: Activity, disk_bytes: int) -> LimitError | None:
+        config, result_file = self._config, activity.result_file
+        if result_file is not None and _get_file_bytes(result_file) > config.result_bytes:
+            size = format_size(config.result_bytes)
+            return LimitError(f"the result size limit of {size} (limits.result_bytes)")
+        if disk_bytes > config.job_disk_bytes:
+            size = format_size(config.job_disk_bytes)
+            return LimitError(f"the disk limit of {size} (limits.job_disk_bytes)")
+        return None
+
+    def _check_duration(self, elapsed_seconds: float) -> LimitError | None:
+        if elapsed_seconds > (seconds := self._config.job_timeout_seconds):
+            return LimitError(f"the time limit of {seconds:g} s (limits.job_timeout_seconds)")
+        return None
+
+
+def _record_cpu_time(entry: _Entry, worker: Worker) -> None:
+    cpu_seconds = worker.get_cpu_seconds()
+    if entry.initial_cpu_seconds is None:
+        entry.initial_cpu_seconds = cpu_seconds
+    entry.cpu_seconds = cpu_seconds - entry.initial_cpu_seconds
+    if entry.cpu_seconds > _DEMOTION_CPU_SECONDS:
+        worker.demote()
+
+
+def _has_too_many_threads(worker: Worker) -> bool:
+    return not worker.is_trusted and worker.count_threads() > _FUNCTION_THREAD_COUNT_MAX
+
+
+def _demote_worker(activity: Activity) -> None:
+    if activity.worker is not None:
+        activity.worker.demote()
+
+
+def _get_floor(disk_bytes: int) -> int:
+    """Return the free disk space below which an activity that uses `disk_bytes` is stopped."""
+    return DISK_RESERVE_BYTES + (disk_bytes > _LARGE_JOB_DISK_BYTES) * _LARGE_JOB_MARGIN_BYTES
+
+
+def _get_file_bytes(file: io.FileIO) -> int:
+    return os.fstat(file.fileno()).st_size
+
+
+def _count_file_bytes(activity: Activity) -> int:
+    return activity.get_staged_bytes() + sum(map(_get_file_bytes, activity.files))

@@ -1,0 +1,110 @@
+"""Contracts that let the escrow send join keys to the owners."""
+
+import pytest
+
+from tests.integration.audit.test_audit_commands import invoke_audit
+from tests.support.alliances import (
+    OWNERS,
+    assert_pooled_result,
+    assert_refused,
+    create_contract,
+    create_policy,
+    list_releases,
+    suppress_false_suspicions,
+    wait_until,
+)
+
+ESCROW = "bank_04"
+RULE = {"name": "keys", "when": "true", "action": "approve", "allow_join_keys": True}
+WATCHLIST_SQL = """
+    SELECT t.transaction_id, t.amount, w.category
+    FROM alliance.transactions t
+    JOIN alliance.watchlist w ON w.account_id = t.counterparty_account_id
+    WHERE t.amount >= $min_amount {} ORDER BY ALL
+"""
+
+
+@pytest.fixture(scope="module")
+def alliance(create_module_alliance):
+    policy = create_policy(rules=[RULE])
+    with suppress_false_suspicions():
+        return create_module_alliance(bank_count=4, policy=policy, synthetic_row_count=20_000)
+
+
+def create_key_contract(predicate="", **fields):
+    sql = WATCHLIST_SQL.format(predicate)
+    return create_contract(sql=sql, **{"share_join_keys": ["watchlist.account_id"], **fields})
+
+
+def count_released_bytes(alliance, run):
+    def list_byte_counts():
+        byte_counts = [item.byte_count for item in list_releases(alliance, run)]
+        return None not in byte_counts and byte_counts
+
+    return sum(wait_until(list_byte_counts))
+
+
+def list_key_releases(alliance, run):
+    auditor = alliance.connect(ESCROW, "auditor")
+    return list(auditor.iter_audit_records(contract_id=run.contract_id, kind="join_keys"))
+
+
+def test_owners_release_only_matching_rows(alliance, analyst, pooled):
+    reduced = assert_pooled_result(analyst, pooled, create_key_contract())
+    whole = assert_pooled_result(analyst, pooled, create_key_contract(share_join_keys=[]))
+
+    assert 10 * count_released_bytes(alliance, reduced) < count_released_bytes(alliance, whole)
+    assert list_key_releases(alliance, whole) == []
+    assert {
+        (item.table, tuple(item.columns), item.destination)
+        for item in list_key_releases(alliance, reduced)
+    } == {("watchlist", ("account_id",), owner) for owner in OWNERS}
+
+
+def test_owner_finds_its_join_keys_by_their_receiver(alliance, analyst, pooled):
+    run = assert_pooled_result(analyst, pooled, create_key_contract())
+    records = alliance.connect("bank_02", "auditor").iter_audit_records(destination="bank_03")
+    found = {(item.kind, item.table) for item in records if item.contract_id == run.contract_id}
+    assert found == {("release", "watchlist")}
+
+
+@pytest.mark.parametrize(
+    ("owner", "key_names"), [("alliance", ["watchlist.category"]), ("bank_01", [])]
+)
+def test_key_that_fails_to_evaluate_refuses_the_run(analyst, owner, key_names):
+    sql = f"""
+        SELECT count(*) FROM {owner}.transactions t JOIN bank_01.watchlist w
+        ON w.category::BIGINT = t.account_id WHERE w.category <> 'none of them'
+    """
+    owners = OWNERS if key_names else [owner]
+    contract = create_contract(sql=sql, owners=owners, share_join_keys=key_names)
+    assert_refused(analyst.submit(contract), "execution_failed")
+
+
+def test_empty_key_set_gives_an_empty_result(analyst, pooled):
+    assert_pooled_result(analyst, pooled, create_key_contract("AND w.category = 'none of them'"))
+
+
+def test_added_min_group_size_keeps_the_keys_in_the_escrow(alliance, analyst):
+    officer = alliance.connect("bank_01", "officer")
+    officer.apply_policy(create_policy(rules=[{**RULE, "conditions": {"min_group_size": 2}}]))
+    try:
+        run = analyst.submit(create_key_contract(owners=OWNERS[1:]))
+        assert_refused(run, "postcondition_failed")
+    finally:
+        officer.apply_policy(create_policy(rules=[RULE]))
+
+    assert list_key_releases(alliance, run) == []
+
+
+def test_export_proves_the_keys_of_a_run_without_a_result(alliance, analyst, tmp_path):
+    run = analyst.submit(create_key_contract(conditions={"max_result_rows": 1}))
+    assert_refused(run, "postcondition_failed")
+    path = tmp_path / "audit.jsonl"
+    member_files = sorted((alliance.directory / "members").iterdir())
+
+    assert invoke_audit(alliance, ESCROW, "export", path).exit_code == 0
+    result = invoke_audit(alliance, ESCROW, "verify", path, *member_files, "--releases")
+
+    assert result.exit_code == 0, result.output
+    assert run.contract_id[:8] in result.output

@@ -1,0 +1,86 @@
+"""Releases fragments in the steps that key flows and local joins take, and counts the rows."""
+
+from collections import Counter
+from itertools import groupby
+
+from msgspec.structs import replace
+
+from consentry.ir.plan import JOIN_KEYS_RELATION, format_filtered_sql
+from tests.support.planner.execution import fetch_table
+
+
+class ReducedRun:
+    """`plan` has fragments that select exactly the rows that the owners would have released."""
+
+    def __init__(self, alliance, plan, values=None):
+        self._alliance, self._values = alliance, values or {}
+        self.plan = plan.apply_unmeasured_sql()
+        self.outcomes = []  # Of each local join or key flow
+        self.key_counts = []  # Of each key set that left the escrow
+        for join in self.plan.local_joins:
+            self._apply_local_join(join)
+        for _, (flow, *_) in groupby(self.plan.key_flows, lambda flow: flow.target_fragment):
+            self._apply_key_flow(flow)
+
+    def count_rows(self):
+        """Return the number of released rows of each table."""
+        counts = Counter()
+        for fragment in self.plan.fragments:
+            for owner in [fragment.owner] if fragment.owner else self._alliance.owners:
+                table = self._alliance.release(fragment, owner, self._values)
+                counts[fragment.table] += table.num_rows
+        return counts
+
+    def _set_sql(self, name, sql):
+        fragments = (replace(f, sql=sql) if f.name == name else f for f in self.plan.fragments)
+        self.plan = replace(self.plan, fragments=tuple(fragments))
+
+    def _query_escrow(self, plan):
+        self._alliance.stage(plan, self._values)
+        sql = f"SELECT CAST(key AS VARCHAR) FROM ({plan.queries[0].sql})"
+        return fetch_table(self._alliance.escrow, sql, self._values)[1][0].to_pylist()
+
+    def _bind_keys(self, sql, key_type, keys):
+        texts = ", ".join("'" + key.replace("'", "''") + "'" for key in keys)
+        keys_sql = f"SELECT CAST(unnest(CAST([{texts}] AS VARCHAR[])) AS {key_type}) AS key"
+        return f"(WITH {JOIN_KEYS_RELATION} AS ({keys_sql}) FROM ({sql}))"
+
+    def _apply_local_join(self, join):
+        if join.check is not None and self._query_escrow(self.plan.create_check_plan(join)):
+            self.outcomes.append("failed check")
+            return
+        self.outcomes.append(
+            "unchecked" if not join.check else "ranges" if join.check.has_ranges else "key column"
+        )
+        source, target = map(self.plan.get_fragment, (join.source_fragment, join.target_fragment))
+        keys_sql = (
+            f"WITH source AS ({self._format_own_table(source)}) SELECT * FROM ({join.keys_sql})"
+        )
+        sql = format_filtered_sql(target.sql, join.condition_sql)
+        self._set_sql(target.name, f"WITH {JOIN_KEYS_RELATION} AS ({keys_sql}) FROM ({sql})")
+
+    def _format_own_table(self, fragment):
+        is_released = f"_owner = '{fragment.owner}'" if fragment.owner else "true"
+        return (
+            f"SELECT * EXCLUDE (_owner) FROM alliance.{fragment.table} "
+            f"WHERE _owner = $_owner AND {is_released}"
+        )
+
+    def _apply_key_flow(self, flow):
+        if flow.first_hop_sql is None:
+            keys = self._query_escrow(self.plan.create_key_plan(flow))
+            self.outcomes.append("expression" if flow.source_key else "column")
+            self.key_counts.append(len(keys))
+            sql = self._bind_keys(flow.reduced_sql, flow.key_type, keys)
+            self._set_sql(flow.target_fragment, f"FROM {sql}")
+            return
+        self.outcomes.append("traced")
+        whole_sql = self.plan.get_fragment(flow.target_fragment).sql
+        self._set_sql(flow.target_fragment, f"FROM ({whole_sql}) LIMIT 0")
+        hops, sent = [], set()
+        while (keys := set(self._query_escrow(self.plan.create_key_plan(flow))) - sent) or not hops:
+            sql = flow.reduced_sql if hops else flow.first_hop_sql
+            hops.append(self._bind_keys(sql, flow.key_type, keys))
+            self._set_sql(flow.target_fragment, " UNION ALL ".join(hops))
+            self.key_counts.append(len(keys))
+            sent |= keys

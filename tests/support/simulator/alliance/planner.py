@@ -1,0 +1,162 @@
+"""A planner for `SELECT * FROM alliance.<table>, ... LIMIT <rows>`, without DuckDB."""
+
+import re
+from functools import cache
+
+from msgspec.structs import replace
+
+from consentry.ir.plan import (
+    Column,
+    ColumnUsage,
+    Fragment,
+    KeyCheck,
+    KeyFlow,
+    LocalJoin,
+    Plan,
+    Query,
+    ReusedStep,
+    Step,
+    format_filtered_sql,
+)
+from consentry.ir.stages import (
+    FragmentKeys,
+    FragmentLayout,
+    ReusedRelation,
+    Stage,
+    StageInput,
+    StagePlan,
+)
+
+COLUMNS = (Column("account_id", "BIGINT"),)
+_SQL, _COUNT_SQL = "SELECT account_id FROM source", "SELECT count(*) FROM source"
+_KEY_FLOW = KeyFlow(
+    "_fragment_1",
+    COLUMNS[0],
+    "_fragment_0",
+    "account_id",
+    "FROM keys",
+    format_filtered_sql(_SQL, "keyed"),
+)
+_PROOF = Fragment("_fragment_1_keys", None, "accounts", "FROM proof", COLUMNS, ("account_id",))
+_LOCAL_JOIN = LocalJoin(
+    "_fragment_0",
+    COLUMNS[0],
+    "_fragment_1",
+    "account_id",
+    "",
+    "matched",
+    KeyCheck(_PROOF, "", True),
+)
+LOCAL_JOIN_ROW_COUNT = 11  # A query of both tables with this limit has a local join
+_LOCAL_JOINS = {str(LOCAL_JOIN_ROW_COUNT): (_LOCAL_JOIN,)}
+UNSTAGED_REUSE_ROW_COUNT = 2  # With this limit, one job reads all pieces of a step
+
+
+def create_sql(tables, row_count):
+    return f"SELECT * FROM {', '.join(f'alliance.{table}' for table in tables)} LIMIT {row_count}"
+
+
+def get_row_count(plan):
+    return int(plan.queries[0].sql.rpartition(" ")[2])
+
+
+def find_tables(queries):
+    return [(None, table) for _, sql in queries for table in re.findall(r"alliance\.(\w+)", sql)]
+
+
+@cache
+def create_plan(request):
+    """A saved step covers all of the request's tables. Keys flow from the second to the first."""
+    tables = tuple(find_tables(request.queries))
+    return Plan(
+        tuple(
+            Fragment(f"_fragment_{index}", None, table, _SQL, COLUMNS, ("account_id",), _COUNT_SQL)
+            for index, (_, table) in enumerate(tables)
+        ),
+        tuple(Query(name, sql, COLUMNS) for name, sql in request.queries),
+        tuple(ColumnUsage(None, table, "account_id", ("output",)) for _, table in tables),
+        tuple(Step("_step_0", label, "", COLUMNS, tables, b"") for label in request.saved_steps),
+        key_flows=(_KEY_FLOW,) if request.shared_join_keys else (),
+        local_joins=_LOCAL_JOINS.get(request.queries[0][1].rpartition(" ")[2], ()),
+    )
+
+
+def find_hash_keys(request):
+    return tuple(FragmentKeys(item.name, ("key",), ()) for item in create_plan(request).fragments)
+
+
+@cache
+def create_stage_plan(request, engine_version):
+    """Join in one stage, by hash or with a broadcast. A join by hash has two more exchanges."""
+    if request.reuse is not None:
+        return _create_reuse_stages(request, engine_version)
+    plan, sizes = create_plan(request.request), [size for _, size in request.fragment_bytes]
+    is_broadcast = 8 * sizes[-1] < sizes[0]
+    distributions = ["split", "broadcast"] if is_broadcast else ["hash", "hash"]
+    inputs = tuple(
+        StageInput(item.name, item.name, kind)
+        for item, kind in zip(plan.fragments, distributions, strict=False)
+    )
+    stages = [
+        Stage("_join", inputs, "", COLUMNS, None if is_broadcast else "hash", steps=plan.steps)
+    ]
+    if not is_broadcast:
+        joined, sampled = (StageInput(name, name, "hash") for name in ("_join", "_sample"))
+        stages.append(Stage("_sample", (joined,), "", COLUMNS, "hash", is_deterministic=False))
+        stages.append(Stage("_group", (sampled,), "", COLUMNS))
+    layouts = tuple(FragmentLayout(item.name, () if is_broadcast else (0,)) for item in inputs)
+    final = replace(plan, fragments=(), steps=())
+    return StagePlan(layouts, tuple(stages), final, (stages[-1].name,), (), engine_version)
+
+
+def _create_reuse_stages(request, engine_version):
+    """Each task reads its own pieces of the step, and all rows of any other table."""
+    plan = create_reuse_plan(request.reuse)
+    (step,) = plan.reused_steps
+    if get_row_count(plan) == UNSTAGED_REUSE_ROW_COUNT:
+        return None
+    inputs = (
+        StageInput(step.name, step.name, "split"),
+        *(StageInput(item.name, item.name, "broadcast") for item in plan.fragments),
+    )
+    return StagePlan(
+        tuple(FragmentLayout(item.name) for item in plan.fragments),
+        (Stage("_scan", inputs, "", COLUMNS, steps=plan.steps),),
+        replace(plan, fragments=(), steps=(), reused_steps=()),
+        ("_scan",),
+        (),
+        engine_version,
+        (ReusedRelation(step, COLUMNS),),
+    )
+
+
+def list_releasable_fragments(plan):
+    """Return the plan's fragments, and the narrowed form of each target of keys."""
+    reduced = [
+        replace(plan.get_fragment(f.target_fragment), sql=f.reduced_sql) for f in plan.key_flows
+    ]
+    for join in plan.local_joins:
+        target = plan.get_fragment(join.target_fragment)
+        reduced.append(replace(target, sql=format_filtered_sql(target.sql, join.condition_sql)))
+    return [*plan.fragments, *plan.proofs, *reduced]
+
+
+def create_reuse_plan(request):
+    """Use the widest candidate whose tables the request reads, and release only the others."""
+    plan = create_plan(request.request)
+    tables = set(find_tables(request.request.queries))
+    usable = [
+        (index, candidate.step.tables)
+        for index, candidate in enumerate(request.candidates)
+        if tables.issuperset(candidate.step.tables)
+    ]
+    if not usable:
+        return None
+    index, covered = max(usable, key=lambda item: len(item[1]))
+    return replace(
+        plan,
+        fragments=tuple(item for item in plan.fragments if (None, item.table) not in covered),
+        reused_steps=(ReusedStep("_reused_0", index, "FROM saved_step"),),
+        key_flows=(),
+        local_joins=(),
+    )

@@ -1,0 +1,67 @@
+"""A stream ends although its first task has to wait for a scanner."""
+
+import asyncio
+import io
+from contextlib import nullcontext
+from types import SimpleNamespace
+
+import pytest
+
+from consentry.owner.scan import transfer
+from consentry.owner.scan.tasks import ScanTask
+from consentry.runtime.priority import Priority
+
+SCAN = SimpleNamespace(requester="bank_01/analyst", stripe_count=1, bucket_hash=object())
+
+
+@pytest.fixture
+def send_rows(monkeypatch):
+    """Return a function that runs three bulk tasks, and returns the order of their outputs."""
+    tasks = [ScanTask(index, SCAN, 1 << 30, 1) for index in range(3)]
+    monkeypatch.setattr(transfer, "list_scan_tasks", lambda _: tasks)
+    monkeypatch.setattr(transfer, "_STALL_CHECK_SECONDS", 0.01, raising=False)
+
+    def run_transfer(read_segments):
+        indexes = []
+
+        async def write_file(input_index, _):
+            indexes.append(input_index)
+
+        scanners = SimpleNamespace(
+            pool=SimpleNamespace(slots=SimpleNamespace(capacity=3)),
+            refuse_failed_scan=nullcontext,
+            read_segments=read_segments,
+        )
+        writer = SimpleNamespace(priority=Priority(SCAN.requester), write_file=write_file)
+        sending = transfer.Transfer(scanners, [SCAN], writer, False).send_rows()
+        asyncio.run(asyncio.wait_for(sending, 20))
+        return indexes
+
+    return run_transfer
+
+
+def create_output():
+    return SimpleNamespace(file=io.BytesIO(), segments=())
+
+
+def test_later_tasks_return_the_scanners_that_the_first_one_needs(send_rows):
+    scanners = asyncio.Semaphore(2)
+
+    async def read_segments(task, _, consume, **options):
+        if task.input_index == 0:
+            await asyncio.sleep(0)  # It waits for the equal scan of another run.
+        async with scanners:
+            await consume(create_output(), True)
+
+    assert send_rows(read_segments) == [0, 1, 2]
+
+
+def test_bulk_stream_without_output_moves_to_the_other_scanners(send_rows, monkeypatch):
+    monkeypatch.setattr(transfer, "_STARVATION_SECONDS", 0.02)
+
+    async def read_segments(task, _, consume, *, is_bulk, is_compressed):
+        if is_bulk:
+            await asyncio.Event().wait()
+        await consume(create_output(), False)
+
+    assert send_rows(read_segments) == [0, 1, 2]

@@ -1,0 +1,79 @@
+import asyncio
+from dataclasses import dataclass
+
+import pytest
+
+from consentry.workers import pools
+
+GIB = 1 << 30
+
+
+@dataclass(eq=False)
+class FakeWorker:
+    resident_bytes: int = 0
+    is_alive: bool = True
+    is_demoted: bool = False
+
+    def get_resident_bytes(self):
+        return self.resident_bytes
+
+    def kill(self):
+        self.is_alive = False
+
+
+def create_pool():
+    async def create_worker():
+        return FakeWorker()
+
+    return pools.ExclusivePool(create_worker, 2, 120, 10 * GIB)
+
+
+async def run_call(pool, memory_bytes, resident_bytes):
+    async with pool.acquire(memory_bytes) as worker:
+        worker.resident_bytes = resident_bytes
+    return worker
+
+
+@pytest.mark.parametrize(
+    ("resident_bytes", "next_memory_bytes", "is_reused", "is_alive"),
+    [
+        pytest.param(3 * GIB, 8 * GIB, True, True, id="same_limit"),
+        pytest.param(3 * GIB, 4 * GIB, False, True, id="lower_limit"),
+        pytest.param(7 * GIB, 4 * GIB, False, False, id="next_call_needs_its_memory"),
+        pytest.param(9 * GIB, 8 * GIB, False, False, id="exceeded_its_reservation"),
+    ],
+)
+def test_large_worker_serves_only_a_call_with_the_same_memory_limit(
+    resident_bytes, next_memory_bytes, is_reused, is_alive
+):
+    async def run_calls():
+        pool = create_pool()
+        first = await run_call(pool, 8 * GIB, resident_bytes)
+        second = await run_call(pool, next_memory_bytes, 0)
+        assert (second is first, first.is_alive) == (is_reused, is_alive)
+
+    asyncio.run(run_calls())
+
+
+def test_one_large_worker_is_idle_per_limit_and_it_is_retired_early(monkeypatch):
+    monkeypatch.setattr(pools, "_LARGE_IDLE_TIMEOUT_SECONDS", 0.01)
+
+    async def run_calls():
+        pool = create_pool()
+        async with pool.acquire(4 * GIB) as outer, pool.acquire(4 * GIB) as inner:
+            outer.resident_bytes = inner.resident_bytes = GIB
+        assert (inner.is_alive, outer.is_alive) == (True, False)
+        small = await run_call(pool, GIB, 0)
+        await asyncio.sleep(0.02)
+        assert (inner.is_alive, small.is_alive) == (False, True)
+
+    asyncio.run(run_calls())
+
+
+def test_large_worker_is_not_kept_while_running_calls_need_its_memory():
+    async def run_calls():
+        pool = create_pool()
+        async with pool.acquire(8 * GIB):
+            assert not (await run_call(pool, 4 * GIB, 3 * GIB)).is_alive
+
+    asyncio.run(run_calls())
