@@ -78,7 +78,7 @@ def _estimate_mean_input(bank_count: int) -> float:
 
 
 async def _measure_idle_cost(testbed: Testbed) -> Report:
-    """Return the cost per node in one window, workers and templates included."""
+    """Return the cost per node in one window, workers and fork servers included."""
     cpu_seconds, started_at = testbed.get_cpu_seconds(), time.monotonic()
     await asyncio.sleep(_IDLE_WINDOW_SECONDS)
     core_share = (testbed.get_cpu_seconds() - cpu_seconds) / (time.monotonic() - started_at)

@@ -57,7 +57,7 @@ def time_small_analyses(client: Client, label: str) -> None:
 
 
 def list_processes(alliance: LocalAlliance) -> list[psutil.Process]:
-    """Return the nodes, the template and the workers."""
+    """Return the nodes, the fork server and the workers."""
     return psutil.Process(alliance.nodes[0].pid).parent().children(recursive=True)
 
 

@@ -24,7 +24,7 @@ from consentry.ir.plan import (
 )
 from consentry.model.identity import NodeAddress, Roster
 from consentry.wire.contract import Conditions
-from consentry.workers.fork_server import start_template
+from consentry.workers.fork_server import start_fork_server
 from consentry.workers.interface import Job, Scan, StagedInput, Workspace
 from tests.support import engine as harness
 from tests.support.engine import Member
@@ -54,19 +54,19 @@ def set_affinity(cpus: Collection[int]) -> Iterator[None]:
 @contextlib.asynccontextmanager
 async def run_nodes(directory: Path, limits: dict[str, Limits]) -> AsyncIterator[list[Member]]:
     """Yield a one-node member for each entry of `limits`, in order."""
-    members, infos, templates = [], [], {}
+    members, infos, fork_servers = [], [], {}
     storage_key = os.urandom(32)  # Shared, so that several members can act as one escrow
     async with contextlib.AsyncExitStack() as stack:
         for name, node_limits in limits.items():
-            if node_limits.cpus not in templates:
-                with set_affinity(node_limits.cpus):  # Workers inherit it from their template
-                    templates[node_limits.cpus] = start_template()
-                stack.callback(templates[node_limits.cpus].close)
+            if node_limits.cpus not in fork_servers:
+                with set_affinity(node_limits.cpus):  # Workers inherit it from their fork server
+                    fork_servers[node_limits.cpus] = start_fork_server()
+                stack.callback(fork_servers[node_limits.cpus].close)
             member, info = harness.create_member(
                 directory / name,
                 name,
                 Roster([]),
-                templates[node_limits.cpus],
+                fork_servers[node_limits.cpus],
                 thread_count=node_limits.thread_count,
                 memory_bytes=node_limits.memory_bytes,
                 storage_key=storage_key,

@@ -60,7 +60,7 @@ def _measure_analysis(directory: Path, contract: dict[str, Any]) -> Iterator[tup
         schemas.append(TableSchema(owner, name, columns))
     request = PlanRequest(queries, tuple(schemas), tuple((p.name, p.type) for p in parameters))
     values = database.get_parameter_values(parameters) | {"_owner": _BANK}
-    for fragment in api.create_plan(request).apply_unmeasured_sql().fragments:
+    for fragment in api.create_plan(request).apply_deduplicated_sql().fragments:
         if not (fragment.is_unordered or fragment.time_units):
             continue
         rows = f"read_parquet('{directory / fragment.table}.parquet')"

@@ -73,7 +73,9 @@ class InProcessTarget:
             tables = tuple((table.owner, table.table) for table in request.tables)
             uncounted_members = tuple(OWNERS[: len(statement.sql) % 3])
             request = replace(request, group_guard=GroupGuard(tables, uncounted_members))
-            api.find_form_defect(FormRequest(request, parameters, tables, uncounted_members))
+            api.find_aggregation_violation(
+                FormRequest(request, parameters, tables, uncounted_members)
+            )
         api.run_checks(api.find_draft_checks(request).constants, parameters)
         plan = _create_plan(request)
         if plan.checked_parameters:
@@ -134,7 +136,7 @@ class InProcessTarget:
         job = _create_job(
             final, parameters, inputs, relations=relations, steps=steps, saved_steps=saved_steps
         )
-        pieces = runner.step_pieces | {name: [stripes] for name, stripes in steps.items()}
+        pieces = runner.step_pieces | {name: [step_files] for name, step_files in steps.items()}
         return self._compute_result(job), pieces
 
     def run_with_keys(self, statement, *key_names):
@@ -298,8 +300,8 @@ class InProcessTarget:
         database.apply_settings(threads=1)  # As in a scanner
         inputs, checksums = [], []
         for fragment in fragments:
-            if fragment.unmeasured_sql and not is_measured and "key_filter" not in fields:
-                fragment = replace(fragment, sql=fragment.unmeasured_sql)
+            if fragment.deduplicated_sql and not is_measured and "key_filter" not in fields:
+                fragment = replace(fragment, sql=fragment.deduplicated_sql)
             for owner in [fragment.owner] if fragment.owner else OWNERS:
                 parts = self._parts[fragment.table][owner]
                 scan = Scan(fragment, parameters, self._columns[fragment.table], parts, **fields)
@@ -319,8 +321,8 @@ class InProcessTarget:
         except RefusedError as error:
             if request.avoids_eager_rewrites or not may_fail_in_rewrite(request.plan, error):
                 raise
-            for stripes in request.steps.values():  # As the node does
-                stripes[:] = [self._create_object()]
+            for step_files in request.steps.values():  # As the node does
+                step_files[:] = [self._create_object()]
             return self._compute_result(replace(request, avoids_eager_rewrites=True))
         reader, chunks = ObjectReader(target), []
         for index in count():

@@ -40,7 +40,7 @@ _SCALED_NODE_COUNT = 3  # Per bank. Each file is also loaded as this many parts
 
 @contextmanager
 def run_alliance(directory, is_scaled=False):
-    """With `is_scaled`, small tables have estimates, stripes, cached scans and sorted segments."""
+    """With `is_scaled`, tables have estimates, part ranges, cached scans and sorted segments."""
     options = AllianceOptions(
         bank_count=4,
         nodes_per_bank=_SCALED_NODE_COUNT if is_scaled else 1,

@@ -64,7 +64,7 @@ class Script:
     def add_internal_fetch(self, kind, attempt, time, sender="e/0", receiver="e/1"):
         """Add a complete fetch of 9,000 bytes, and return its transfer."""
         ends, fetch_id = {"sender": sender, "receiver": receiver}, len(self.events)
-        sizes = {"request_bytes": 99, "piece_bytes": {"piece": 9000} if kind == "step_copy" else {}}
+        sizes = {"request_bytes": 99, "block_bytes": {"piece": 9000} if kind == "step_copy" else {}}
         self.add_event("fetch", time, fetch_id=fetch_id, kind=kind, **attempt, **ends, **sizes)
         self.add_event("fetch_end", time + 0.2, fetch_id=fetch_id, byte_count=9000)
         transfer = self.add_transfer(time, time + 0.1)

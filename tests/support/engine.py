@@ -54,7 +54,7 @@ async def send_requested_scan(stream, request):
     await stream.send([decode(request, Scan)])
 
 
-def create_member(directory: Path, name, roster, template, **options):
+def create_member(directory: Path, name, roster, fork_server, **options):
     authority = create_authority(name)
     key_pair = issue_node_certificate(authority, 0, ["127.0.0.1"])
     (directory / "blobs").mkdir(parents=True)
@@ -70,17 +70,17 @@ def create_member(directory: Path, name, roster, template, **options):
     )
     node = NodeId(name, 0)
     environment = Environment(node, "boot", roster, time.time, random.SystemRandom())
-    member = Member(node, config, environment, WorkerEngine(environment, config, template))
+    member = Member(node, config, environment, WorkerEngine(environment, config, fork_server))
     return member, MemberInfo(name, authority.certificate_pem, b"", ())
 
 
 @contextlib.asynccontextmanager
-async def run_members(directory, template, owner_count=1, **options):
+async def run_members(directory, fork_server, owner_count=1, **options):
     """Yield the escrow and the owners. An owner sends whichever scan a request encodes."""
     members, infos = [], []
     async with contextlib.AsyncExitStack() as stack:
         for name in ["escrow", *(f"bank_{index:02}" for index in range(1, owner_count + 1))]:
-            member, info = create_member(directory / name, name, Roster([]), template, **options)
+            member, info = create_member(directory / name, name, Roster([]), fork_server, **options)
             port = await member.engine.start("127.0.0.1", 0)
             stack.push_async_callback(member.engine.stop)
             member.engine.serve_streams(send_requested_scan)

@@ -79,13 +79,13 @@ def create_key_flow_contract(**fields):
     contract = create_contract(
         uses={"account_id": ("join", "output")}, table_owner="bank_02", **fields
     )
-    (source,) = contract.plan.fragments
+    (source,) = contract.flows.fragments
     target = replace(source, name="_fragment_1", owner="bank_03")
     flow = JoinKeyFlow(source.name, Column("account_id", "BIGINT"), target.name, "account_id")
     return replace(
         contract,
         computation=replace(contract.computation, shared_join_keys=("transactions.account_id",)),
-        plan=replace(contract.plan, fragments=(source, target), key_flows=(flow,)),
+        flows=replace(contract.flows, fragments=(source, target), key_flows=(flow,)),
     )
 
 

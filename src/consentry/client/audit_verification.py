@@ -366,10 +366,10 @@ class _ReleaseVerifier:
         if attempt.kind != "execution" or attempt.escrow != self._member:
             raise InvalidExportError(f"the permits are not for an execution at {self._member}")
         if not any(
-            contract.plan.get_fragment(flow.source_fragment).table == release.table
+            contract.flows.get_fragment(flow.source_fragment).table == release.table
             and release.columns == (flow.source_column.name,)
             and release.destination.member in contract.get_key_receivers(flow)
-            for flow in contract.plan.key_flows
+            for flow in contract.flows.key_flows
         ):
             raise InvalidExportError(
                 f"no key flow of the contract covers table={release.table}, "
@@ -385,7 +385,7 @@ class _ReleaseVerifier:
         if not any(
             (target.name, target.table) == (check.target_fragment, release.table)
             and release.columns == (check.target_key,)
-            for check in contract.plan.key_checks
+            for check in contract.flows.key_checks
             for target in targets
         ):
             raise InvalidExportError(

@@ -37,10 +37,10 @@ class GetCatalog(Request[Catalog], frozen=True):
     tag = "GetCatalog"
 
 
-class PrestartTemplate(Request[None], frozen=True):
-    """Gateway to owners and escrow, while it starts its own worker template: a run will follow."""
+class PrestartForkServer(Request[None], frozen=True):
+    """Gateway to owners and escrow, while it starts its own fork server: a run will follow."""
 
-    tag = "PrestartTemplate"
+    tag = "PrestartForkServer"
 
 
 class InvalidateCatalog(Request[None], frozen=True):
@@ -179,19 +179,19 @@ class AnnounceResult(Request[None], frozen=True):
     result: ResultReference
 
 
-class Stripe(Struct, frozen=True, array_like=True):
+class PartRange(Struct, frozen=True, array_like=True):
     """A range of the parts of a snapshot. `count` and `size_class` only rank the stream."""
 
     start: Annotated[int, Meta(ge=0)] = 0
     end: Annotated[int, Meta(ge=0)] | None = None
-    count: Annotated[int, Meta(ge=1, le=64)] = 1  # Of the input's stripes
+    count: Annotated[int, Meta(ge=1, le=64)] = 1  # Of the input's part ranges
     size_class: Annotated[int, Meta(ge=0)] | None = None  # From the owner's `InputEstimate`
     part_ids: tuple[str, ...] = ()  # From that estimate too. If there are any, the range is ignored
 
 
 class InputRequest(Struct, frozen=True):
     fragment_name: str
-    stripe: Stripe = Stripe()
+    part_range: PartRange = PartRange()
     keys: JoinKeys | None = None  # For the target of a `KeyFlow`
     is_first_hop: bool = False  # With `keys`: asks for `KeyFlow.first_hop_sql`
     is_matched: bool = False  # For the target of a `LocalJoin`, whose check has passed

@@ -34,7 +34,7 @@ class Plans:
         """Return the plan for a new run. Raises `InvalidContractError` if it exceeds the flows."""
         if (contained := self._cache.get(contract_id)) is None:
             plan = await self._derive_plan(contract)
-            self._check_containment(contract, add_new_uses(contract.plan, plan), plan)
+            self._check_containment(contract, add_new_uses(contract.flows, plan), plan)
             names = plan.checked_parameters
             if checked := tuple(p for p in contract.parameters if p.name.lower() in names):
                 await self._resources.engine.check_parameter_values(contract.computation, checked)
@@ -45,8 +45,8 @@ class Plans:
     async def check_new_contract(self, contract_id: str, contract: Contract) -> None:
         """Like `get_plan`, but require every use to be listed, as a first decision does."""
         plan = (await self.get_plan(contract_id, contract)).plan
-        if find_new_uses(contract.plan, plan):
-            self._check_containment(contract, contract.plan, plan)
+        if find_new_uses(contract.flows, plan):
+            self._check_containment(contract, contract.flows, plan)
 
     def _check_containment(self, contract: Contract, flows: Flows, plan: Plan) -> None:
         if excess := find_excess(contract.computation, flows, plan):
@@ -66,9 +66,9 @@ class Plans:
             return contract
         with suppress(InvalidContractError):
             plan = (await self.get_plan(contract_id, contract)).plan
-            flows = add_new_uses(contract.plan, plan)
-            return contract if flows is contract.plan else replace(contract, plan=flows)
-        flows = contract.plan
+            flows = add_new_uses(contract.flows, plan)
+            return contract if flows is contract.flows else replace(contract, flows=flows)
+        flows = contract.flows
         try:
             added = find_new_uses(flows, await self._derive_plan(contract))
         except InvalidContractError:
@@ -79,7 +79,7 @@ class Plans:
             ]
         if not added:
             return contract
-        return replace(contract, plan=replace(flows, column_usage=(*flows.column_usage, *added)))
+        return replace(contract, flows=replace(flows, column_usage=(*flows.column_usage, *added)))
 
     async def _derive_plan(self, contract: Contract) -> Plan:
         """The member's other nodes receive the plan, so that they start no planner for it."""

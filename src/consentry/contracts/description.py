@@ -145,7 +145,7 @@ def _describe_flow(
         f"{_join_names(contract.escrows, 'or')} {content} {rows}."
     )
     shared_keys, reduced_column = [], None
-    for flow in contract.plan.key_flows:
+    for flow in contract.flows.key_flows:
         if flow.source_fragment == fragment.name:
             keys = SharedKeys(flow.source_column.name, tuple(contract.get_key_receivers(flow)))
             if keys not in shared_keys:
@@ -161,12 +161,12 @@ def _describe_flow(
                 f" If {owner} receives the join keys {_name_keys(contract, flow)}, it leaves out "
                 f"the rows whose {reduced_column} is not among them{exception}."
             )
-    for check in contract.plan.key_checks:
+    for check in contract.flows.key_checks:
         if check.target_fragment == fragment.name:
             description += (
                 f" That is the most: if the escrow's check passes, {owner} may leave out the rows "
                 f"whose {check.target_key} is in none of its own released rows of "
-                f"{contract.plan.get_fragment(check.source_fragment).table}."
+                f"{contract.flows.get_fragment(check.source_fragment).table}."
             )
     return Flow(
         owner=owner,
@@ -213,7 +213,7 @@ def _describe_computation(contract: Contract) -> Iterator[str]:
     if contract.function is None:
         names = [
             column.name
-            for query in contract.plan.queries
+            for query in contract.flows.queries
             if query.name == RESULT_QUERY
             for column in query.columns
         ]
@@ -227,7 +227,7 @@ def _describe_computation(contract: Contract) -> Iterator[str]:
 
 
 def _name_keys(contract: Contract, flow: JoinKeyFlow) -> str:
-    source = contract.plan.get_fragment(flow.source_fragment)
+    source = contract.flows.get_fragment(flow.source_fragment)
     table = f"{source.owner or 'alliance'}.{source.table}"
     if flow.source_key is not None:
         return f"{flow.source_key} of {table}"
@@ -236,7 +236,7 @@ def _name_keys(contract: Contract, flow: JoinKeyFlow) -> str:
 
 def _describe_key_flows(contract: Contract) -> Iterator[str]:
     flows_by_name: dict[str, list[JoinKeyFlow]] = {}
-    for flow in contract.plan.key_flows:
+    for flow in contract.flows.key_flows:
         flows_by_name.setdefault(_name_keys(contract, flow), []).append(flow)
     for name, flows in flows_by_name.items():
         yield (
@@ -253,9 +253,9 @@ def _describe_key_flows(contract: Contract) -> Iterator[str]:
 
 
 def _describe_key_checks(contract: Contract) -> Iterator[str]:
-    for check in contract.plan.key_checks:
+    for check in contract.flows.key_checks:
         source, target = map(
-            contract.plan.get_fragment, (check.source_fragment, check.target_fragment)
+            contract.flows.get_fragment, (check.source_fragment, check.target_fragment)
         )
         yield (
             f"To release fewer rows of {target.table}, the escrow checks whether any owner's "

@@ -228,13 +228,13 @@ def _validate_join_keys(names: Sequence[str], terms: ContractDraft | Contract) -
 
 
 def _validate_key_flows(contract: Contract) -> None:
-    names = {fragment.name for fragment in contract.plan.fragments}
-    for flow in contract.plan.key_flows:
+    names = {fragment.name for fragment in contract.flows.fragments}
+    for flow in contract.flows.key_flows:
         if not contract.computation.shared_join_keys:
             raise InvalidContractError("plan.key_flows requires computation.shared_join_keys")
         if not names.issuperset([flow.source_fragment, flow.target_fragment]):
             raise InvalidContractError("plan.key_flows: a flow names an unknown fragment")
-    for check in contract.plan.key_checks:
+    for check in contract.flows.key_checks:
         if not names.issuperset([check.source_fragment, check.target_fragment]):
             raise InvalidContractError("plan.key_checks: a check names an unknown fragment")
 
@@ -273,7 +273,7 @@ def _validate_computation(contract: Contract) -> None:
     if len({(table.owner, table.table) for table in computation.tables}) < len(computation.tables):
         raise InvalidContractError("computation.tables: a table appears more than once")
     table_owners = {table.owner for table in computation.tables}
-    table_owners.update(fragment.owner for fragment in contract.plan.fragments)
+    table_owners.update(fragment.owner for fragment in contract.flows.fragments)
     if unlisted := table_owners.difference(contract.owners, [None]):
         owner = describe_value(min(map(str, unlisted)))
         raise InvalidContractError(f"owners: the SQL reads a table of {owner}, which is not listed")

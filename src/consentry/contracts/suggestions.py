@@ -33,7 +33,9 @@ def _suggest_time_ranges(contract: Contract, plan: Plan) -> Iterator[str]:
 def _is_unbounded(fragment: Fragment, time_columns: list[str]) -> bool:
     bounds = (term for term in fragment.inferred_terms if not term.text.endswith("IS NOT NULL"))
     has_bound = any(name in time_columns for term in bounds for name in term.columns)
-    return not (fragment.row_filter or fragment.aggregates or fragment.unmeasured_sql or has_bound)
+    return not (
+        fragment.row_filter or fragment.aggregates or fragment.deduplicated_sql or has_bound
+    )
 
 
 def _suggest_owner_joins(plan: Plan) -> Iterator[str]:

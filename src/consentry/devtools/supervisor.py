@@ -21,10 +21,10 @@ from typing import NoReturn
 from consentry.devtools.processes import LOG_FILE_NAME, get_start_ticks
 from consentry.model.tls import create_tls_context
 from consentry.node.process import run_node
-from consentry.workers.fork_server import Template, start_template
+from consentry.workers.fork_server import ForkServer, start_fork_server
 
 _PR_SET_CHILD_SUBREAPER = 36
-_NODES_PER_TEMPLATE = 16
+_NODES_PER_FORK_SERVER = 16
 
 
 def main() -> None:
@@ -37,7 +37,7 @@ def main() -> None:
     node_directories = [Path(argument) for argument in sys.argv[1:]]
     report_descriptor = os.dup(sys.stdout.fileno())
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
-    template = start_template(_get_template_count(len(node_directories)), stderr=None)
+    fork_server = start_fork_server(_get_fork_server_count(len(node_directories)), stderr=None)
     _load_libraries()
     gc.freeze()  # A collection in a node would otherwise write to, and copy, the shared pages.
 
@@ -46,10 +46,10 @@ def main() -> None:
         pid = os.fork()
         if pid == 0:
             os.close(report_descriptor)
-            _run_forked_node(directory, template)
+            _run_forked_node(directory, fork_server)
         os.setpgid(pid, pid)  # Also here, so that the group exists before its id is reported
         report_lines.append(f"{pid} {get_start_ticks(pid) or 0}\n")
-    template.close()
+    fork_server.close()
     with open(report_descriptor, "w") as report:
         report.writelines(report_lines)
 
@@ -66,18 +66,18 @@ def _load_libraries() -> None:
     create_tls_context(is_server=True)
 
 
-def _get_template_count(node_count: int) -> int:
-    return max(1, min(node_count // _NODES_PER_TEMPLATE, len(os.sched_getaffinity(0)) // 4))
+def _get_fork_server_count(node_count: int) -> int:
+    return max(1, min(node_count // _NODES_PER_FORK_SERVER, len(os.sched_getaffinity(0)) // 4))
 
 
-def _run_forked_node(directory: Path, template: Template) -> NoReturn:
+def _run_forked_node(directory: Path, fork_server: ForkServer) -> NoReturn:
     exit_code = 1
     try:
         os.setpgid(0, 0)
         with open(directory / LOG_FILE_NAME, "ab") as log_file:
             os.dup2(log_file.fileno(), sys.stdout.fileno())
             os.dup2(log_file.fileno(), sys.stderr.fileno())
-        run_node(directory, template=template)
+        run_node(directory, fork_server=fork_server)
         exit_code = 0
     except Exception:
         traceback.print_exc()

@@ -33,7 +33,7 @@ from consentry.streams.incoming import StreamClient
 from consentry.wire.storage import Blob
 from consentry.workers.config import EngineConfig
 from consentry.workers.encryption import ObjectReader
-from consentry.workers.fork_server import Template
+from consentry.workers.fork_server import ForkServer
 from consentry.workers.handle import Worker
 from consentry.workers.interface import JoinKeys, OutgoingStream, Scan, Workspace
 from consentry.workers.messages import StreamSettings
@@ -52,12 +52,12 @@ _PRECONDITIONS = "policy.preconditions"  # Compiling a contract's CEL can take s
 
 class WorkerEngine:
     def __init__(
-        self, environment: Environment, config: EngineConfig, template: Template | None = None
+        self, environment: Environment, config: EngineConfig, fork_server: ForkServer | None = None
     ) -> None:
-        """`template` may be shared with other nodes. Without it the node starts its own."""
+        """`fork_server` may be shared with other nodes. Without it the node starts its own."""
         self._environment = environment
         self._config = config
-        self._spawner = Spawner(config, template)
+        self._spawner = Spawner(config, fork_server)
         self._supervisor = Supervisor(config)
         self._planners = Planners(self._create_planner, config.idle_timeout_seconds)
         self._task_workers = ExclusivePool(
@@ -146,8 +146,10 @@ class WorkerEngine:
             "str | None", await self._plan("find_variable_binding", (request, owners), str | None)
         )
 
-    async def find_form_defect(self, request: FormRequest) -> str | None:
-        return cast("str | None", await self._plan("find_form_defect", (request,), str | None))
+    async def find_aggregation_violation(self, request: FormRequest) -> str | None:
+        return cast(
+            "str | None", await self._plan("find_aggregation_violation", (request,), str | None)
+        )
 
     async def check_preconditions(self, expressions: tuple[str, ...], tables: list[str]) -> None:
         if expressions:
@@ -193,8 +195,8 @@ class WorkerEngine:
     def is_path_stalled(self, node: NodeId) -> bool:
         return self._client.is_path_stalled(node)
 
-    def prestart_template(self) -> bool:
-        return self._spawner.prestart_template()
+    def prestart_fork_server(self) -> bool:
+        return self._spawner.prestart_fork_server()
 
     def create_workspace(self) -> Workspace:
         self._spawner.check_sandbox()

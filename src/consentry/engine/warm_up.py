@@ -1,4 +1,4 @@
-"""Loads and exercises the workers' code in the template, so that no worker pays for first use."""
+"""Loads and exercises the workers' code in the fork server, so that workers start warm."""
 
 import importlib
 

@@ -1,4 +1,4 @@
-"""The template process, and the call loop of the workers that it forks."""
+"""The fork server process, and the call loop of the workers that it forks."""
 
 import asyncio
 import fcntl
@@ -128,7 +128,7 @@ async def _serve_concurrently(channel: Channel) -> None:
 def _exit_with_node(liveness_descriptor: int) -> None:
     """Have the kernel send SIGKILL when the node's end of the socket closes.
 
-    PR_SET_PDEATHSIG cannot do this: the parent of a worker is the template, not the node.
+    PR_SET_PDEATHSIG cannot do this: the parent of a worker is the fork server, not the node.
     """
     descriptor = os.dup2(liveness_descriptor, sandbox.LIVENESS_DESCRIPTOR)
     os.close(liveness_descriptor)
@@ -143,12 +143,12 @@ def _join_node_group(control_socket: socket.socket) -> None:
     """Join the node's process group, so that stopping that group also stops its workers."""
     # The pid is the first field of the credentials.
     node_pid = control_socket.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED)
-    with suppress(PermissionError):  # The node is in another session than a shared template
+    with suppress(PermissionError):  # The node is in another session than a shared fork server
         os.setpgid(0, os.getpgid(node_pid))
 
 
 def _reap_workers(*_: object) -> None:
-    """Unlike ignoring SIGCHLD, waiting adds the workers' CPU time to the template's counters."""
+    """Unlike ignoring SIGCHLD, waiting adds the workers' CPU time to the fork server's counters."""
     with suppress(ChildProcessError):
         while os.waitpid(-1, os.WNOHANG)[0]:
             pass
@@ -169,7 +169,7 @@ def _run_worker(is_concurrent: bool, socket_descriptor: int, liveness_descriptor
         os._exit(0)
 
 
-def run_template(process_count: int) -> None:
+def run_fork_server(process_count: int) -> None:
     """Fork a worker for each request on standard input, until the last node closes it."""
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
@@ -181,7 +181,9 @@ def run_template(process_count: int) -> None:
     gc.collect()
     gc.freeze()  # A collection in a worker would otherwise copy the shared pages
     if (thread_count := len(os.listdir("/proc/self/task"))) != 1:
-        raise RuntimeError(f"the template has thread_count={thread_count} and cannot fork safely")
+        raise RuntimeError(
+            f"the fork server has thread_count={thread_count} and cannot fork safely"
+        )
     request_socket = socket.socket(fileno=os.dup(0))
     with open(os.devnull, "rb") as null_file:
         os.dup2(null_file.fileno(), 0)
@@ -200,4 +202,4 @@ def run_template(process_count: int) -> None:
 
 
 if __name__ == "__main__":
-    run_template(int(sys.argv[1]))
+    run_fork_server(int(sys.argv[1]))

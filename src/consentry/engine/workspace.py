@@ -23,7 +23,7 @@ from consentry.workers.interface import (
     JoinKeys,
     LoadedCells,
     OutgoingStream,
-    StagedPart,
+    SpooledInput,
     StagedStream,
     StageTask,
     TaskResult,
@@ -74,14 +74,14 @@ class AttemptWorkspace:
         return await self._run_operation(self._stage_task(job, self._get_inputs(job), task))
 
     async def send_parts(
-        self, stream: OutgoingStream, groups: Sequence[Sequence[StagedPart]], priority: Priority
+        self, stream: OutgoingStream, groups: Sequence[Sequence[SpooledInput]], priority: Priority
     ) -> None:
         files = [[self._get_part(part) for part in group] for group in groups]
         outgoing = cast("Stream", stream)
         with self._register_reset(outgoing.reset):
             await self._run_operation(outgoing.send_files(files, priority))
 
-    def divide_part(self, part: StagedPart, byte_count_max: int) -> list[StagedPart]:
+    def divide_part(self, part: SpooledInput, byte_count_max: int) -> list[SpooledInput]:
         data, items, arrow_bytes = self._get_part(part), [], 0
         group_bytes = part.byte_count / max(math.ceil(part.byte_count / byte_count_max), 1)
         for segment, offset in data.iter_segments():
@@ -92,7 +92,7 @@ class AttemptWorkspace:
         self.delete_parts([part])
         return parts
 
-    def delete_parts(self, parts: Iterable[StagedPart]) -> None:
+    def delete_parts(self, parts: Iterable[SpooledInput]) -> None:
         self._delete_parts([part.part_id for part in parts if part.part_id in self._parts])
 
     async def stop(self) -> None:
@@ -190,14 +190,14 @@ class AttemptWorkspace:
                 set_stream_bytes(0)
         return StagedStream(parts, stream.estimates)
 
-    def _add_part(self, data: SegmentFile) -> StagedPart:
+    def _add_part(self, data: SegmentFile) -> SpooledInput:
         part_id = str(next(self._part_ids))
         self._part_counts[data.file] += 1
         self._parts[part_id] = data
         byte_count = sum(segment.arrow_byte_count for segment in data.segments)
-        return StagedPart(part_id, byte_count, any(item.piece_count for item in data.segments))
+        return SpooledInput(part_id, byte_count, any(item.piece_count for item in data.segments))
 
-    def _get_part(self, part: StagedPart) -> SegmentFile:
+    def _get_part(self, part: SpooledInput) -> SegmentFile:
         if part.part_id not in self._parts:
             raise UnavailableError(f"the staged part {part.part_id} was deleted")
         return self._parts[part.part_id]

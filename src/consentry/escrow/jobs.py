@@ -20,7 +20,7 @@ from consentry.escrow.fetch.reductions import stage_plan
 from consentry.escrow.history import RunHistory
 from consentry.escrow.messages import ExecuteRun
 from consentry.escrow.stages.coordination import compute_stages
-from consentry.escrow.stages.layout import Scheme, create_scheme
+from consentry.escrow.stages.layout import ExecutionLayout, create_layout
 from consentry.escrow.stages.sessions import Sessions
 from consentry.escrow.store.objects import StoredResult, check_retention
 from consentry.escrow.store.saved_steps import Reuse, SavedSteps
@@ -116,24 +116,24 @@ class Jobs:
             reuse, permits = candidate, execution.held.permits
             if reuse is not None and not are_origins_permitted(reuse.origins, permits):
                 reuse = None
-            inputs, scheme = await self._stage_inputs(
+            inputs, layout = await self._stage_inputs(
                 execution, reuse, reservation, history, may_use_stages
             )
-            if scheme is None:
+            if layout is None:
                 plan = reuse.plan if reuse else execution.plan.plan
                 return await self._finish_job(execution, reservation, reuse, plan, inputs)
-            stages = map(scheme.plan.get_stage, scheme.plan.final_inputs)
+            stages = map(layout.plan.get_stage, layout.plan.final_inputs)
             relations = [Relation(stage.name, stage.columns) for stage in stages]
             try:
                 inputs, pieces = await compute_stages(
-                    self._resources, self._sessions, execution, request, scheme, inputs
+                    self._resources, self._sessions, execution, request, layout, inputs
                 )
                 return await self._finish_job(
-                    execution, reservation, reuse, scheme.plan.final, inputs, relations, pieces
+                    execution, reservation, reuse, layout.plan.final, inputs, relations, pieces
                 )
             except RefusedError as error:
                 # Most such failures recur in one job, which is too slow for a larger input.
-                if is_data_failure(error) and scheme.byte_count <= self._admission.large_bytes:
+                if is_data_failure(error) and layout.byte_count <= self._admission.large_bytes:
                     raise _StageFailureError("an expression failed on a row") from error
                 raise
 
@@ -143,7 +143,7 @@ class Jobs:
             self._check_retention(candidate)
             # A requester past its quota waits here, before any owner has released a row.
             self._resources.charge_records([entry.contract.requester], ())
-            self._preconnect(entry, request, candidate.plan if candidate else entry.contract.plan)
+            self._preconnect(entry, request, candidate.plan if candidate else entry.contract.flows)
             return await self._runner.run_attempt(entry, request, execute, origin_ids=origin_ids)
 
     def _check_retention(self, reuse: Reuse | None) -> None:
@@ -162,9 +162,9 @@ class Jobs:
         reservation: Reservation,
         history: RunHistory,
         may_use_stages: bool,
-    ) -> tuple[list[StagedInput], Scheme | None]:
-        """Return the rows that this node pulls whole, and the scheme that covers the others."""
-        resources, limit_bytes, scheme = self._resources, self._admission.partition_bytes, None
+    ) -> tuple[list[StagedInput], ExecutionLayout | None]:
+        """Return the rows that this node pulls whole, and the layout that covers the others."""
+        resources, limit_bytes, layout = self._resources, self._admission.partition_bytes, None
         admission, plan = self._admission, reuse.plan if reuse else execution.plan.plan
         enter_phase("transfer")
 
@@ -173,15 +173,15 @@ class Jobs:
             fragment_bytes: Mapping[str, int],
             estimates: Sequence[OwnerEstimate],
         ) -> set[tuple[str, str]]:
-            nonlocal scheme
+            nonlocal layout
             if may_use_stages and may_start_stages:
-                scheme = await create_scheme(
+                layout = await create_layout(
                     resources, execution, fragment_bytes, estimates, limit_bytes, admission, reuse
                 )
             await reservation.reserve_disk(sum(fragment_bytes.values()))
-            if scheme is not None or sum(fragment_bytes.values()) >= _PLACEMENT_BYTES_MIN:
+            if layout is not None or sum(fragment_bytes.values()) >= _PLACEMENT_BYTES_MIN:
                 await history.record_placement()
-            return scheme.list_pulled_inputs() if scheme else set()
+            return layout.list_pulled_inputs() if layout else set()
 
         if list_key_flows(execution, plan):
             # The audit trail needs the contract behind a release, even if no result follows.
@@ -191,15 +191,15 @@ class Jobs:
         inputs = await self._stager.run_staging(
             execution, lambda staging: stage_plan(staging, plan, get_observer, memory_bytes)
         )
-        if may_use_stages and scheme is None:
+        if may_use_stages and layout is None:
             staged_bytes: Counter[str] = Counter()
             for item in inputs:
                 staged_bytes[item.fragment_name] += item.part.byte_count
             # These rows have crossed this node's link already, so only its memory merits stages.
-            scheme = await create_scheme(
+            layout = await create_layout(
                 resources, execution, staged_bytes, (), admission.large_bytes // 2, admission, reuse
             )
-        return inputs, scheme
+        return inputs, layout
 
     async def _finish_job(
         self,

@@ -103,7 +103,7 @@ class Fragment(Struct, frozen=True, omit_defaults=True):
     pruning_sql: str | None = None  # `count_sql` with `inferred_terms`, if there are any
     # `sql` without duplicate rows, or rows past a LIMIT. The result is the same, unlike the sizes
     # of its groups, so this replaces `sql` unless a condition has a minimum group size.
-    unmeasured_sql: str | None = None
+    deduplicated_sql: str | None = None
     is_unordered: bool = False  # The order of the rows cannot affect the result
     # (column, unit) pairs. The result is the same if any value is truncated to that unit.
     time_units: tuple[tuple[str, str], ...] = ()
@@ -121,7 +121,7 @@ class Fragment(Struct, frozen=True, omit_defaults=True):
     @property
     def is_grouped(self) -> bool:
         """Whether one scan of many parts outputs fewer rows than a scan of each does."""
-        is_unmeasured = self.unmeasured_sql is not None and self.unmeasured_sql in self.sql
+        is_unmeasured = self.deduplicated_sql is not None and self.deduplicated_sql in self.sql
         return bool(self.aggregates or self.group_by) or is_unmeasured
 
 
@@ -270,9 +270,11 @@ class Plan(Struct, frozen=True, omit_defaults=True):
         """Return the fragments of `owner`, which must be one of the contract's owners."""
         return [fragment for fragment in self.fragments if fragment.owner in (None, owner)]
 
-    def apply_unmeasured_sql(self) -> "Plan":
+    def apply_deduplicated_sql(self) -> "Plan":
         """Return the plan that owners release from if no condition has a minimum group size."""
-        fragments = (replace(item, sql=item.unmeasured_sql or item.sql) for item in self.fragments)
+        fragments = (
+            replace(item, sql=item.deduplicated_sql or item.sql) for item in self.fragments
+        )
         return replace(self, fragments=tuple(fragments))
 
     def create_key_plan(self, flow: KeyFlow) -> "Plan":

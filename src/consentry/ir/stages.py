@@ -167,18 +167,18 @@ def format_fragment_hash(keys: FragmentKeys, layout: FragmentLayout) -> str:
     return format_hash(expressions, keys.spread_columns if layout.spreads_nulls else ())
 
 
-def list_piece_buckets(piece_index: int, bucket_count: int) -> range:
-    """Return the buckets in a piece of a task's output. Below `bucket_count`, that is one bucket.
+def list_block_buckets(block_index: int, bucket_count: int) -> range:
+    """Return the buckets in a block of a task's output. Below `bucket_count`, that is one bucket.
 
-    A small output has fewer pieces. With `bucket_count >> level` of them, a row is in the piece
+    A small output has fewer blocks. With `bucket_count >> level` of them, a row is in the block
     `level * bucket_count + hash % (bucket_count >> level)`.
     """
-    level, first_bucket = divmod(piece_index, bucket_count)
+    level, first_bucket = divmod(block_index, bucket_count)
     return range(first_bucket, bucket_count, bucket_count >> level)
 
 
-def find_piece_indexes(buckets: Sequence[int], bucket_count: int) -> set[int]:
-    """Return the pieces that have one of `buckets`."""
+def find_block_indexes(buckets: Sequence[int], bucket_count: int) -> set[int]:
+    """Return the blocks that have one of `buckets`."""
     levels = range((bucket_count & -bucket_count).bit_length())
     return {
         level * bucket_count + bucket % (bucket_count >> level)

@@ -54,7 +54,7 @@ from consentry.transport.network import TlsTransport
 from consentry.transport.tls import TlsIdentity
 from consentry.wire.signing import Signer
 from consentry.workers.config import EngineConfig
-from consentry.workers.fork_server import Template
+from consentry.workers.fork_server import ForkServer
 from consentry.workers.linux import shorten_time_slice
 
 # Requests allocate many short-lived objects, nearly all freed by reference counting. The default
@@ -64,10 +64,10 @@ _GC_THRESHOLD = 20_000
 _logger = logging.getLogger(__name__)
 
 
-def run_node(directory: Path, template: Template | None = None) -> None:
+def run_node(directory: Path, fork_server: ForkServer | None = None) -> None:
     """Run the node until SIGTERM or SIGINT. SIGHUP reloads its certificate.
 
-    `template` is a worker template that several nodes on one machine share.
+    `fork_server` is a fork server that several nodes on one machine share.
     """
     os.umask(0o077)
     config = load_config(directory)
@@ -78,11 +78,11 @@ def run_node(directory: Path, template: Template | None = None) -> None:
         gc.set_threshold(_GC_THRESHOLD)
         limit_malloc_arenas()
         shorten_time_slice()
-        while uvloop.run(_serve(config, template)):
+        while uvloop.run(_serve(config, fork_server)):
             _logger.info("restarting")
 
 
-async def _serve(config: NodeConfig, template: Template | None) -> bool:
+async def _serve(config: NodeConfig, fork_server: ForkServer | None) -> bool:
     """Run one boot of the node, and return whether another must follow."""
     loop = asyncio.get_running_loop()
     stop_event = asyncio.Event()
@@ -95,7 +95,7 @@ async def _serve(config: NodeConfig, template: Template | None) -> bool:
         identity = TlsIdentity(config.member, config.certificate_path, config.key_path, roster)
         nodes = roster.get_member(config.member).node_ids
         clock = MemberClock(nodes, config.node, time.time, time.monotonic)
-        context = _create_context(config, roster, identity, clock, template)
+        context = _create_context(config, roster, identity, clock, fork_server)
         components.push_async_callback(context.ledger.stop)
 
         async def serve_forever() -> None:
@@ -178,7 +178,7 @@ def _create_context(
     roster: Roster,
     identity: TlsIdentity,
     clock: MemberClock,
-    template: Template | None,
+    fork_server: ForkServer | None,
 ) -> NodeContext:
     member_secrets = load_secrets(config.directory)
     limits = config.limits
@@ -213,7 +213,7 @@ def _create_context(
         result_bytes=limits.result_bytes,
         job_timeout_seconds=limits.job_timeout_seconds,
     )
-    engine = WorkerEngine(environment, engine_config, template=template)
+    engine = WorkerEngine(environment, engine_config, fork_server=fork_server)
     blobs = ReplicatedBlobStore(environment, transport, ledger, blob_directory)
     tables = TableStore(environment, ledger, blobs, engine)
     escrow_limits = EscrowLimits(

@@ -43,7 +43,7 @@ def select_cell_terms(
         return {}
     if fragment.aggregates or fragment.group_by:
         is_suitable = scan.key_filter is None
-    elif request.stripe.part_ids:  # The estimate of the whole input has chosen cells.
+    elif request.part_range.part_ids:  # The estimate of the whole input has chosen cells.
         is_suitable = True
     elif estimate is None:
         is_suitable = not fragment.is_grouped

@@ -91,7 +91,7 @@ class FragmentSender:
         snapshots = get_permitted_snapshots(attempt, resources.member, permits[resources.member])
         conditions = [contract.conditions, *(permit.conditions for permit in permits.values())]
         is_unmeasured = all(item.allows_single_values for item in conditions)
-        released = plan.plan.apply_unmeasured_sql() if is_unmeasured else plan.plan
+        released = plan.plan.apply_deduplicated_sql() if is_unmeasured else plan.plan
         preparation = gather_or_cancel(
             create_release_scan(
                 resources,
@@ -161,7 +161,7 @@ class FragmentSender:
 
     def _list_key_receivers(self, contract: Contract, plan: Plan, name: str) -> tuple[str, ...]:
         flows = (flow for flow in plan.key_flows if flow.source_fragment == name)
-        approved = filter(None, (find_key_flow(contract.plan, plan, flow) for flow in flows))
+        approved = filter(None, (find_key_flow(contract.flows, plan, flow) for flow in flows))
         receivers = contract.get_key_receivers(*approved)
         return tuple(member for member in receivers if member != self._resources.member)
 

@@ -1,4 +1,4 @@
-"""Decides whether an owner answers a request at once, or stripes it over its replicas."""
+"""Decides whether an owner answers a request at once, or divides it among its replicas."""
 
 import math
 from collections.abc import Container, Sequence
@@ -7,10 +7,10 @@ from msgspec.structs import replace
 
 from consentry.workers.interface import InputEstimate, Scan
 
-# A stripe costs a round trip, a connection and a ledger write. Each of these takes about as long.
-_FILTERED_BYTES_PER_STRIPE = 128 << 20
-_OUTPUT_BYTES_PER_STRIPE = 16 << 20
-# Every stripe's request carries the join keys.
+# A part range costs a round trip, a connection and a ledger write. Each limit takes about as long.
+_FILTERED_BYTES_PER_PART_RANGE = 128 << 20
+_OUTPUT_BYTES_PER_PART_RANGE = 16 << 20
+# Every part range's request carries the join keys.
 _FILTERED_BYTES_PER_KEY_BYTE = 100
 
 
@@ -30,7 +30,7 @@ def estimate_inputs(
         for estimate in [_estimate_input(scan, node_count)]
     ]
     is_small = sum(scan.estimate_output_bytes() for scan in scans) <= unannounced_bytes_max
-    return None if is_small and not any(item.stripe_starts for item in estimates) else estimates
+    return None if is_small and not any(item.part_range_starts for item in estimates) else estimates
 
 
 def _estimate_input(scan: Scan, node_count: int) -> InputEstimate:
@@ -40,13 +40,13 @@ def _estimate_input(scan: Scan, node_count: int) -> InputEstimate:
         return InputEstimate(size_class, ())
     filtered_bytes = sum(scan.estimate.row_counts) * scan.estimate.filter_row_bytes
     count = max(
-        filtered_bytes / _FILTERED_BYTES_PER_STRIPE, output_bytes / _OUTPUT_BYTES_PER_STRIPE
+        filtered_bytes / _FILTERED_BYTES_PER_PART_RANGE, output_bytes / _OUTPUT_BYTES_PER_PART_RANGE
     )
     if scan.key_filter is not None:
         key_bytes = max(len(scan.key_filter.keys.data), 1)
         count = min(count, filtered_bytes / (_FILTERED_BYTES_PER_KEY_BYTE * key_bytes))
     count = min(math.ceil(count), node_count)
-    return InputEstimate(size_class, _list_stripe_starts(scan.estimate.row_counts, count))
+    return InputEstimate(size_class, _list_part_range_starts(scan.estimate.row_counts, count))
 
 
 def _list_candidates(scan: Scan) -> tuple[str, ...]:
@@ -55,12 +55,14 @@ def _list_candidates(scan: Scan) -> tuple[str, ...]:
     return tuple(dict.fromkeys(part.blob_id for part, row_count in pairs if row_count))
 
 
-def _list_stripe_starts(row_counts: Sequence[int], stripe_count: int) -> tuple[int, ...]:
+def _list_part_range_starts(row_counts: Sequence[int], part_range_count: int) -> tuple[int, ...]:
     """A part belongs to the equal share of the rows in which its middle row lies."""
     first_indexes: dict[int, int] = {}
     offset, total = 0, sum(row_counts)
     for index, row_count in enumerate(row_counts):
         if row_count:
-            first_indexes.setdefault((2 * offset + row_count) * stripe_count // (2 * total), index)
+            first_indexes.setdefault(
+                (2 * offset + row_count) * part_range_count // (2 * total), index
+            )
             offset += row_count
     return tuple(first_indexes.values())[1:]

@@ -31,14 +31,19 @@ async def create_release_scan(
     for join in () if is_repeatable else plan.local_joins:
         if join.target_fragment == fragment.name and (join.check is None or request.is_matched):
             scan = await apply_local_join(resources, contract, plan, snapshots, join, scan)
-    stripe, parts = request.stripe, scan.parts[request.stripe.start : request.stripe.end]
-    if part_ids := set(stripe.part_ids):
+    part_range, parts = (
+        request.part_range,
+        scan.parts[request.part_range.start : request.part_range.end],
+    )
+    if part_ids := set(part_range.part_ids):
         parts = tuple(part for part in scan.parts if part.blob_id in part_ids)
     return replace(
         scan,
         parts=parts,
-        stripe_count=stripe.count,
-        expected_bytes=None if stripe.size_class is None else stripe.size_class // stripe.count,
+        part_range_count=part_range.count,
+        expected_bytes=None
+        if part_range.size_class is None
+        else part_range.size_class // part_range.count,
     )
 
 

@@ -13,7 +13,7 @@ from consentry.planner.frontend.requests import analyze_request
 from consentry.planner.frontend.statements import find_table_reads
 from consentry.planner.frontend.validation import parse_select
 from consentry.planner.planning import create_plan, create_reuse_plan
-from consentry.planner.privacy.aggregation_violations import find_form_defect
+from consentry.planner.privacy.aggregation_violations import find_aggregation_violation
 
 __all__ = [
     "SESSION_SQL",
@@ -22,8 +22,8 @@ __all__ = [
     "create_plan",
     "create_reuse_plan",
     "create_stage_plan",
+    "find_aggregation_violation",
     "find_draft_checks",
-    "find_form_defect",
     "find_hash_keys",
     "find_tables",
     "find_variable_binding",

@@ -248,7 +248,7 @@ class _Matcher:
         if self._function_hash is not None and not rule.function_hashes:
             self.notes.append(f"rule {rule.name!r} does not list the function in function_hashes")
             return False
-        if self._contract.plan.key_flows and not rule.allow_join_keys:
+        if self._contract.flows.key_flows and not rule.allow_join_keys:
             self.notes.append(f"rule {rule.name!r} does not set allow_join_keys")
             return False
         return True
@@ -353,7 +353,7 @@ def _find_key_flow_violations(contract: Contract, member: str, policy: Policy) -
         f"{member} sets min_group_size for table {table}, so its column "
         f"{flow.source_column.name} cannot be in share_join_keys"
         for flow in contract.get_key_flows(member)
-        for table in [contract.plan.get_fragment(flow.source_fragment).table]
+        for table in [contract.flows.get_fragment(flow.source_fragment).table]
         if (policy.get_min_group_size(table) or 1) > 1
     ]
 

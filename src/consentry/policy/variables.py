@@ -23,7 +23,7 @@ def get_column_uses(contract: Contract, member: str) -> dict[tuple[str, str], li
         for column in fragment.source_columns
     }
     if member in contract.owners:
-        for usage in contract.plan.column_usage:
+        for usage in contract.flows.column_usage:
             if usage.owner in (None, member):
                 known = uses.setdefault((usage.table.lower(), usage.column.lower()), [])
                 known.extend(use for use in usage.uses if use not in known)
@@ -36,7 +36,7 @@ def _get_qualified_uses(contract: Contract, member: str) -> dict[str, list[str]]
 
 def _list_join_keys(contract: Contract, member: str) -> list[str]:
     names = (
-        f"{contract.plan.get_fragment(flow.source_fragment).table}.{flow.source_column.name}"
+        f"{contract.flows.get_fragment(flow.source_fragment).table}.{flow.source_column.name}"
         for flow in contract.get_key_flows(member)
     )
     return list(dict.fromkeys(map(str.lower, names)))

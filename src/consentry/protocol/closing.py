@@ -107,7 +107,7 @@ class Closing:
         owners = [owner for owner in contract.owners if owner != escrow]
         self.unstopped_owners = set(owners)
         self._add_owner_evidence(self.unstopped_owners)
-        if escrow in contract.owners or contract.plan.key_flows:
+        if escrow in contract.owners or contract.flows.key_flows:
             return [*owners, escrow]
         self.evidence.add(Evidence.ESCROW_ONLY_RECEIVES)
         return owners

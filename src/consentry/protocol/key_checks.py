@@ -26,5 +26,5 @@ def list_checked_joins(
     return [
         join
         for join in plan.local_joins
-        if join.check is not None and is_check_declared(contract.plan, plan, join)
+        if join.check is not None and is_check_declared(contract.flows, plan, join)
     ]

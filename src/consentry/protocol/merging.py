@@ -11,7 +11,7 @@ class Output(Protocol):
     """What one task produced."""
 
     @property
-    def scheme_id(self) -> str:
+    def layout_id(self) -> str:
         """Covers the contract, the run, its snapshots, the stages and the bucket count."""
 
     @property
@@ -23,12 +23,12 @@ class Output(Protocol):
         """Names the execution of each nondeterministic task behind the output."""
 
 
-def verify_inputs(scheme_id: str, inputs: Iterable[tuple[Sequence[Output], Sequence[int]]]) -> None:
+def verify_inputs(layout_id: str, inputs: Iterable[tuple[Sequence[Output], Sequence[int]]]) -> None:
     """Each item pairs a relation's outputs with the buckets that their tasks must have consumed."""
     execution_ids: dict[str, str] = {}
     for outputs, expected_buckets in inputs:
         # 1. P1, P4: each output derives from the pinned snapshots of this run, by this plan.
-        if any(output.scheme_id != scheme_id for output in outputs):
+        if any(output.layout_id != layout_id for output in outputs):
             raise UnavailableError("an input belongs to another run or plan")
         # 2. P4: no bucket is missing or repeated.
         buckets = sorted(bucket for output in outputs for bucket in output.buckets)

@@ -187,7 +187,7 @@ def _check_flow(release: Release) -> None:
             is_declared = member in content.contract.owners
         case JoinKeyContent(contract=contract, flow=flow):
             holder, kind = release.sender, "execution"
-            approved = find_key_flow(contract.plan, content.plan.plan, flow)
+            approved = find_key_flow(contract.flows, content.plan.plan, flow)
             receivers = contract.get_key_receivers(approved) if approved else []
             is_declared = release.receiver.member in receivers
         case KeyCheckContent(contract=contract, plan=plan, join=join):

@@ -8,7 +8,7 @@ from msgspec import structs
 from consentry.consent.approval.reviews import check_conditions
 from consentry.consent.approval.schemas import compute_schema_digest
 from consentry.consent.contracts import Contracts, SignedContract
-from consentry.consent.messages import PrestartTemplate
+from consentry.consent.messages import PrestartForkServer
 from consentry.consent.resources import Resources
 from consentry.contracts.column_types import unite_types
 from consentry.contracts.parameters import create_parameters
@@ -52,10 +52,10 @@ class Drafter:
         self._router = router
 
     def start(self) -> None:
-        self._resources.transport.register(PrestartTemplate, self._handle_prestart)
+        self._resources.transport.register(PrestartForkServer, self._handle_prestart)
 
-    def _handle_prestart(self, peer: Peer, request: PrestartTemplate) -> None:
-        self._resources.engine.prestart_template()
+    def _handle_prestart(self, peer: Peer, request: PrestartForkServer) -> None:
+        self._resources.engine.prestart_fork_server()
 
     async def create_contract(self, user: User, draft: ContractDraft) -> SignedContract:
         with attribute_work(f"{self._resources.member}/{user.name}"):
@@ -115,7 +115,7 @@ class Drafter:
             hold_nonces=await self._get_hold_nonces(approvers, catalogs),
             function=draft.function,
             parameters=parameters,
-            plan=flows,
+            flows=flows,
             conditions=draft.conditions,
             reuse=_create_reuse_terms(draft, recipients),
             retain_inputs=draft.retain_inputs,
@@ -177,10 +177,10 @@ class Drafter:
         for lane in (Lane.NORMAL, Lane.DELIVERY):
             transport.preconnect(escrow_node, lane)
         # Only a gateway that is idle itself drafts for long enough to hide the others' start.
-        if resources.engine.prestart_template():
+        if resources.engine.prestart_fork_server():
             owner_nodes = (self._router.rank_approver_nodes(owner)[0] for owner in owners)
             for node in (escrow_node, *owner_nodes):
-                resources.send_hint(node, PrestartTemplate())
+                resources.send_hint(node, PrestartForkServer())
 
     def _check_members(self, draft: ContractDraft) -> None:
         roster = self._resources.environment.roster

@@ -291,7 +291,7 @@ class Driver:
                 self._router.report_load()
         self.progress.stopwatch.enter_phase("dispatch")
         nodes = self._placement.rank_nodes(resources.transport, self._list_callable_escrows(entry))
-        return self._router.cut_links.rank_nodes(nodes, entry.contract.approvers)
+        return self._router.unreachable_peers.rank_nodes(nodes, entry.contract.approvers)
 
     async def _execute(
         self, entry: SignedContract, delegation: Delegation | None = None
@@ -342,7 +342,7 @@ class Driver:
                 self._retries.record_error(node, error)
                 raise
             self._retries.record_reply(node, reply)
-            self._router.cut_links.record_failure(
+            self._router.unreachable_peers.record_failure(
                 node, set(reply.waiting_for) & set(contract.approvers)
             )
             return reply

@@ -53,7 +53,7 @@ async def explain_contract(resources: Resources, entry: SignedContract) -> Expla
         recipients=contract.recipients,
         escrows=contract.escrows,
         expected_decisions=tuple(preview.decision for preview in previews),
-        result_columns=() if contract.function else contract.plan.queries[0].columns,
+        result_columns=() if contract.function else contract.flows.queries[0].columns,
         summary=summarize_contract(contract),
         template_hash=get_template_hash(contract),
         function_hash=get_function_hash(contract),

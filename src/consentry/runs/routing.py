@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 from consentry.consent.resources import Resources
 from consentry.model.identity import NodeId
-from consentry.runs.unreachable_peers import CutLinks
+from consentry.runs.unreachable_peers import UnreachablePeerCache
 from consentry.transport.hedging import hedge
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Request, ResponseT
 
@@ -25,7 +25,7 @@ class Router:
         self._resources = resources
         self._busy_until: dict[str, float] = {}
         self._loaded_until = 0.0
-        self.cut_links = CutLinks()
+        self.unreachable_peers = UnreachablePeerCache()
         self._is_rule_approval: dict[str, bool] = {}  # By approver
 
     def report_answer(self, member: str, *, is_rule_approval: bool) -> None:

@@ -10,7 +10,7 @@ _MEMORY_SECONDS = 30.0
 _ESCROW_NODE_COUNT = 2  # Once this many nodes have failed, the cause is probably their network's
 
 
-class CutLinks:
+class UnreachablePeerCache:
     def __init__(self) -> None:
         self._times: dict[tuple[NodeId, str], float] = {}
 

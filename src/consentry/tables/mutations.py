@@ -50,7 +50,7 @@ _STALE_REMOVER_COUNT_MAX = 8
 _Edit = Callable[[CatalogVersion, Snapshot], Awaitable[tuple[CatalogVersion, Snapshot]]]
 
 
-class TableUpkeep:
+class TableMutations:
     def __init__(
         self, environment: Environment, catalog: VersionedCatalog, parts: PartStore, engine: Engine
     ) -> None:

@@ -32,7 +32,7 @@ from consentry.runtime.tasks import TaskSet
 from consentry.tables.blobs import ReplicatedBlobStore
 from consentry.tables.catalog import VersionedCatalog, add_barrier
 from consentry.tables.layout import find_merge_start
-from consentry.tables.mutations import TableUpkeep
+from consentry.tables.mutations import TableMutations
 from consentry.tables.parts import PartStore
 from consentry.tables.records import CatalogVersion, LoadSpan, Snapshot, Upload
 from consentry.tables.repeated_loads import RepeatedLoads
@@ -58,7 +58,7 @@ class TableStore:
         self._catalog = VersionedCatalog(environment, ledger)
         self._parts = PartStore(environment, ledger, blobs, engine, self._catalog)
         self._repeated_loads = RepeatedLoads(ledger, self._catalog, self._parts)
-        self.upkeep = TableUpkeep(environment, self._catalog, self._parts, engine)
+        self.upkeep = TableMutations(environment, self._catalog, self._parts, engine)
         self._listing: tuple[int, dict[str, TableInfo]] = (0, {})  # With its version number
         self._tasks = TaskSet()
 

@@ -134,7 +134,8 @@ class Contract(Tagged, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     hold_nonces: dict[str, str] = field(default_factory=dict)
     function: Function | None = None
     parameters: tuple[Parameter, ...] = ()
-    plan: Flows  # The approved upper bound. `consent.plans` derives what a run executes.
+    # The approved upper bound. `consent.plans` derives what a run executes.
+    flows: Flows = field(name="plan")
     conditions: Conditions = Conditions()
     reuse: ReuseTerms | None = None
     retain_inputs: bool = True
@@ -149,7 +150,7 @@ class Contract(Tagged, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
 
     def get_fragments(self, member: str) -> list[FragmentFlow]:
         """Return what may leave `member`: nothing unless it is an owner."""
-        return self.plan.get_fragments(member) if member in self.owners else []
+        return self.flows.get_fragments(member) if member in self.owners else []
 
     def get_tables(self, member: str) -> list[str]:
         return sorted({fragment.table for fragment in self.get_fragments(member)})
@@ -157,11 +158,11 @@ class Contract(Tagged, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     def get_key_flows(self, member: str) -> list[JoinKeyFlow]:
         """Return the flows whose keys include values of `member`."""
         names = {fragment.name for fragment in self.get_fragments(member)}
-        return [flow for flow in self.plan.key_flows if flow.source_fragment in names]
+        return [flow for flow in self.flows.key_flows if flow.source_fragment in names]
 
     def get_key_receivers(self, *flows: JoinKeyFlow) -> list[str]:
         """Return the owners to which the escrow sends the keys of any of `flows`."""
-        owners = {self.plan.get_fragment(flow.target_fragment).owner for flow in flows}
+        owners = {self.flows.get_fragment(flow.target_fragment).owner for flow in flows}
         return [owner for owner in self.owners if owner in owners or None in owners]
 
 

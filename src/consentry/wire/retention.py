@@ -86,7 +86,7 @@ def find_derivation(fragment: Fragment) -> str | None:
     ):
         return None
     if not (fragment.aggregates or fragment.group_by):
-        is_limited = _LIMIT.search(fragment.unmeasured_sql or "")
+        is_limited = _LIMIT.search(fragment.deduplicated_sql or "")
         return None if is_limited or _find_selection(fragment) is None else ""
     source = fragment.count_sql.removeprefix(_COUNT_PREFIX)
     before, is_found, after = fragment.sql.rpartition(source)

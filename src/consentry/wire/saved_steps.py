@@ -11,14 +11,14 @@ class StepPiece(Struct, frozen=True, array_like=True):
     piece_id: str
     node_index: int
     row_count: int
-    stripe_bytes: tuple[int, ...]  # The size of each file
+    step_file_bytes: tuple[int, ...]  # The size of each file
 
     @property
     def byte_count(self) -> int:
-        return sum(self.stripe_bytes)
+        return sum(self.step_file_bytes)
 
-    def list_stripe_names(self) -> list[str]:
-        return [format_stripe_name(self.piece_id, i) for i in range(len(self.stripe_bytes))]
+    def list_step_file_names(self) -> list[str]:
+        return [format_step_file_name(self.piece_id, i) for i in range(len(self.step_file_bytes))]
 
 
 class StepUnavailableError(ConsentryError):
@@ -33,5 +33,5 @@ class DamagedStepError(StepUnavailableError):
     code = "step_damaged"
 
 
-def format_stripe_name(piece_id: str, stripe_index: int) -> str:
-    return f"{piece_id}/{stripe_index}"
+def format_step_file_name(piece_id: str, step_file_index: int) -> str:
+    return f"{piece_id}/{step_file_index}"

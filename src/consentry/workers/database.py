@@ -1,4 +1,4 @@
-"""The DuckDB instance of a worker. It is created in the template, so a fork starts warm."""
+"""The DuckDB instance of a worker. It is created in the fork server, so a fork starts warm."""
 
 import json
 import re
@@ -63,7 +63,7 @@ _applied_settings: dict[str, object] = {}
 def _get_database() -> Cursor:
     database = duckdb.connect(
         config={
-            "threads": 1,  # No background thread, so that the template can fork
+            "threads": 1,  # No background thread, so that the fork server can fork
             "async_threads": 0,
             "pin_threads": "off",
             "autoinstall_known_extensions": False,

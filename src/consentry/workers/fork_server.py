@@ -1,6 +1,6 @@
 """Starts the process that imports DuckDB and Arrow once and forks workers on request.
 
-A template holds no key and no data, so several nodes on one machine may share one. It exits when
+A fork server holds no key and no data, so several nodes on one machine may share one. It exits when
 the last holder of its socket closes it.
 """
 
@@ -10,7 +10,7 @@ import subprocess
 import sys
 from dataclasses import dataclass
 
-# Contract functions can read the environment, so a template inherits only these variables.
+# Contract functions can read the environment, so a fork server inherits only these variables.
 _INHERITED_VARIABLES = ("HOME", "LD_LIBRARY_PATH", "PYTHONHOME", "PYTHONPATH", "PYTHONUSERBASE")
 _FIXED_VARIABLES = {
     "TZ": "UTC",
@@ -30,7 +30,7 @@ _FIXED_VARIABLES = {
 
 
 @dataclass(frozen=True)
-class Template:
+class ForkServer:
     request_socket: socket.socket
     process: "subprocess.Popen[bytes]"
 
@@ -41,18 +41,20 @@ class Template:
         self.request_socket.close()
 
 
-def start_template(process_count: int = 1, stderr: int | None = subprocess.DEVNULL) -> Template:
+def start_fork_server(
+    process_count: int = 1, stderr: int | None = subprocess.DEVNULL
+) -> ForkServer:
     """Return at once. Requests wait until one of the `process_count` processes is ready."""
-    request_socket, template_socket = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    request_socket, fork_server_socket = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     environment = {name: os.environ[name] for name in _INHERITED_VARIABLES if name in os.environ}
-    with template_socket:
+    with fork_server_socket:
         process = subprocess.Popen(
             [sys.executable, "-P", "-m", "consentry.engine.worker_main", str(process_count)],
-            stdin=template_socket.fileno(),
+            stdin=fork_server_socket.fileno(),
             stdout=subprocess.DEVNULL,
             stderr=stderr,
             env=environment | _FIXED_VARIABLES,
             process_group=0,  # Not a new session, whose workers could not join their node's group
         )
     request_socket.setblocking(False)
-    return Template(request_socket, process)
+    return ForkServer(request_socket, process)

@@ -54,12 +54,12 @@ class Worker:
         *,
         role: str,
         is_concurrent: bool,
-        template_process_id: int,
+        fork_server_process_id: int,
         on_call: Callable[[], None],
     ) -> None:
         self.role = role
         self.is_concurrent = is_concurrent
-        self.process_id = template_process_id  # Until the worker has started
+        self.process_id = fork_server_process_id  # Until the worker has started
         self._on_call = on_call
         self._is_hung = False
         self._lacks_descriptors = False  # The node could not receive a reply

@@ -87,7 +87,9 @@ class Scan(Struct, frozen=True):
     key_filter: KeyFilter | None = None  # Required if `fragment.sql` reads `JOIN_KEYS_RELATION`
     requester: str = ""  # "member/user". Requesters share the workers fairly
     estimate: ScanEstimate | None = None  # From `Engine.estimate_scan`
-    stripe_count: int = 1  # Of scans like this one, which the owner's nodes run for the same input
+    part_range_count: int = (
+        1  # Of scans like this one, which the owner's nodes run for the same input
+    )
     expected_bytes: int | None = None  # The output's size by an earlier estimate. Spares a sample
     cells: CellScan | None = None
     is_selective: bool = False  # A hint that few rows of each part pass the row filter
@@ -102,13 +104,13 @@ class InputEstimate(Struct, frozen=True):
     """What an owner tells the escrow about one input, instead of sending it in one stream."""
 
     size_class: int  # The expected Arrow size, as a power of two
-    # The part indexes at which the second and later stripes start. They have similar row counts.
-    stripe_starts: tuple[int, ...]
+    # The part indexes at which the second and later part ranges start, for similar row counts.
+    part_range_starts: tuple[int, ...]
     # If the owner would answer with cells: the parts whose bounds do not exclude the row filter
     part_ids: tuple[str, ...] = ()
 
 
-class StagedPart(Struct, frozen=True):
+class SpooledInput(Struct, frozen=True):
     """One input of a complete stream, whose row count and checksum were verified."""
 
     part_id: str
@@ -119,7 +121,7 @@ class StagedPart(Struct, frozen=True):
 class StagedStream(Struct, frozen=True):
     """Either of the two has one item for each requested input, and the other is empty."""
 
-    parts: tuple[StagedPart, ...]
+    parts: tuple[SpooledInput, ...]
     estimates: tuple[InputEstimate, ...] = ()
 
 
@@ -134,12 +136,12 @@ class SetRead(Struct, frozen=True, array_like=True):
 
 
 class CellLoad(Struct, frozen=True, kw_only=True):
-    part: StagedPart  # The output of a scan with a `CellScan`
+    part: SpooledInput  # The output of a scan with a `CellScan`
     columns: tuple[Column, ...]
     retained: list[tuple[str, StoredCellSet]]  # As in the request, with the id of each one's object
     local_ids: tuple[str, ...]  # Those of the objects that are on this node
     # For each node that has answered `LoadedCells.reads`: their set indexes, and its answer
-    copies: list[tuple[list[int], StagedPart]] = []
+    copies: list[tuple[list[int], SpooledInput]] = []
     object_id: str  # For the new cells that have a term
     object_bytes_max: int  # Past this size, or on a full disk, no new cell is kept
     requester: str
@@ -147,7 +149,7 @@ class CellLoad(Struct, frozen=True, kw_only=True):
 
 
 class LoadedCells(Struct, frozen=True):
-    part: StagedPart | None  # None if there are `reads`, or if `object_ids` are damaged
+    part: SpooledInput | None  # None if there are `reads`, or if `object_ids` are damaged
     object_ids: list[str] = []  # Those that were read
     reads: list[SetRead] = []  # The load must be repeated with the answers to these
     stored: list[StoredCellSet] = []  # The contents of the new object
@@ -157,7 +159,7 @@ class LoadedCells(Struct, frozen=True):
 class StagedInput(Struct, frozen=True):
     fragment_name: str  # Or the name of one of `Job.relations`
     owner: str
-    part: StagedPart
+    part: SpooledInput
     first_row_id: int | None = None  # By default, the ids continue from the previous input's
 
 
@@ -181,12 +183,12 @@ class StageTask(Struct, frozen=True):
     engine_version: str
     # By input name: the task's buckets, if that input's pieces also have rows of other buckets
     input_buckets: dict[str, tuple[int, ...]] = {}
-    piece_bytes: int = 0  # Buckets share a piece of the output, up to this mean Arrow size
+    block_bytes: int = 0  # Buckets share a piece of the output, up to this mean Arrow size
     is_local: bool = False  # Only this node reads the output, so it is not compressed
 
 
 class StepInput(Struct, frozen=True):
-    """Pieces of a saved step. A stripe from another node is a `StagedInput` with its name."""
+    """Pieces of a saved step. A file from another node is a `StagedInput` with its name."""
 
     key: bytes
     pieces: tuple[StepPiece, ...]
@@ -215,7 +217,7 @@ class Job(Struct, frozen=True, kw_only=True):
 
 def count_input_bytes(inputs: Iterable[StagedInput], saved_steps: Mapping[str, StepInput]) -> int:
     pieces = {piece for step in saved_steps.values() for piece in step.pieces}
-    names = {name for piece in pieces for name in piece.list_stripe_names()}
+    names = {name for piece in pieces for name in piece.list_step_file_names()}
     staged_bytes = sum(item.part.byte_count for item in inputs if item.fragment_name not in names)
     return staged_bytes + sum(piece.byte_count for piece in pieces)
 
@@ -227,7 +229,7 @@ class JobOutput(Struct, frozen=True):
 
 
 class TaskResult(Struct, frozen=True):
-    parts: dict[int, StagedPart]  # By `Piece.bucket`
+    parts: dict[int, SpooledInput]  # By `ShuffleBlock.bucket`
     steps: dict[str, tuple[StepPiece, ...]]  # By `Step.name`
 
 
@@ -304,14 +306,14 @@ class Workspace(Protocol):
         """
 
     async def send_parts(
-        self, stream: OutgoingStream, groups: Sequence[Sequence[StagedPart]], priority: Priority
+        self, stream: OutgoingStream, groups: Sequence[Sequence[SpooledInput]], priority: Priority
     ) -> None:
         """Send each group as one input of `stream`, which `stop` resets."""
 
-    def divide_part(self, part: StagedPart, byte_count_max: int) -> list[StagedPart]:
+    def divide_part(self, part: SpooledInput, byte_count_max: int) -> list[SpooledInput]:
         """Replace `part` with consecutive parts of about that Arrow size. No row is copied."""
 
-    def delete_parts(self, parts: Iterable[StagedPart]) -> None:
+    def delete_parts(self, parts: Iterable[SpooledInput]) -> None:
         """Free the disk space of `parts`. An operation that is reading one may fail."""
 
     async def collect_keys(self, job: Job) -> JoinKeys | None:
@@ -364,7 +366,7 @@ class StepStore(Protocol):
     async def send_pieces(
         self, stream: OutgoingStream, pieces: Sequence[StepPiece], priority: Priority
     ) -> None:
-        """Send each stripe as one input of `stream`. Raises `DamagedStepError`."""
+        """Send each step file as one input of `stream`. Raises `DamagedStepError`."""
 
 
 class Engine(Protocol):
@@ -407,7 +409,7 @@ class Engine(Protocol):
     ) -> str | None:
         """Return a column by which one of `owners` can rebind a name, if any. Memoized."""
 
-    async def find_form_defect(self, request: FormRequest) -> str | None:
+    async def find_aggregation_violation(self, request: FormRequest) -> str | None:
         """Return why the computation is not proved safe, or None if it is. Memoized."""
 
     async def check_preconditions(self, expressions: tuple[str, ...], tables: list[str]) -> None:
@@ -460,7 +462,7 @@ class Engine(Protocol):
     def is_path_stalled(self, node: NodeId) -> bool:
         """Return whether a stream from `node` has stalled, and nothing has arrived since."""
 
-    def prestart_template(self) -> bool:
+    def prestart_fork_server(self) -> bool:
         """Start the process that forks workers, which takes most of a second, unless it is running.
 
         Returns whether it was started. It stops again if no worker is needed.

@@ -125,7 +125,7 @@ class ObjectSummary(Struct, frozen=True):
     row_count: int
 
 
-StepSummaries = dict[str, list[ObjectSummary]]  # Of the stripes, by `Step.name`
+StepSummaries = dict[str, list[ObjectSummary]]  # Of the step files, by `Step.name`
 
 
 class ComputeRequest(Struct, frozen=True, kw_only=True):
@@ -133,8 +133,8 @@ class ComputeRequest(Struct, frozen=True, kw_only=True):
     parameters: tuple[Parameter, ...]
     conditions: Conditions
     inputs: list[InputPart]
-    saved_steps: dict[str, list[list[ObjectFile]]]  # Each piece's stripes, by `ReusedStep.name`
-    steps: dict[str, list[ObjectFile]]  # Empty stripes, by `Step.name`
+    saved_steps: dict[str, list[list[ObjectFile]]]  # Each piece's step files, by `ReusedStep.name`
+    steps: dict[str, list[ObjectFile]]  # Empty step files, by `Step.name`
     memory_bytes: int
     relations: tuple[Relation, ...] = ()
     thread_count_max: int | None = None

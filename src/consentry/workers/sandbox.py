@@ -99,7 +99,7 @@ def restrict_writes(writable_directory: str) -> None:
 
 
 def limit_memory(byte_count: int) -> None:
-    """Allow `byte_count` of private memory in addition to what was inherited from the template."""
+    """Allow `byte_count` of private memory beyond what was inherited from the fork server."""
     data_page_count = int(Path("/proc/self/statm").read_text().split()[5])
     limit = data_page_count * resource.getpagesize() + byte_count
     resource.setrlimit(resource.RLIMIT_DATA, (limit, limit))

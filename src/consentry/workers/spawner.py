@@ -11,7 +11,7 @@ from pathlib import Path
 
 from consentry.model.errors import SandboxUnavailableError, UnavailableError
 from consentry.workers.config import EngineConfig
-from consentry.workers.fork_server import Template, start_template
+from consentry.workers.fork_server import ForkServer, start_fork_server
 from consentry.workers.handle import Worker, WorkerFailedError, WorkerHungError
 from consentry.workers.linux import get_landlock_version
 from consentry.workers.watchdog import Watchdog, is_stopped
@@ -24,14 +24,14 @@ _logger = logging.getLogger(__name__)
 
 
 class Spawner:
-    def __init__(self, config: EngineConfig, shared_template: Template | None) -> None:
+    def __init__(self, config: EngineConfig, shared_fork_server: ForkServer | None) -> None:
         self._config = config
-        self._shared_template = shared_template
-        self._own_template: Template | None = None
-        self._template_timer: asyncio.TimerHandle | None = None
+        self._shared_fork_server = shared_fork_server
+        self._own_fork_server: ForkServer | None = None
+        self._fork_server_timer: asyncio.TimerHandle | None = None
         self._lock_file: io.FileIO | None = None
         self._workers: set[Worker] = set()
-        self._watchdog = Watchdog(self._workers, self._replace_stopped_template)
+        self._watchdog = Watchdog(self._workers, self._replace_stopped_fork_server)
         self.sandbox_error: SandboxUnavailableError | None = None  # Lasts until the next start
 
     async def start(self) -> None:
@@ -66,30 +66,30 @@ class Spawner:
     async def stop(self) -> None:
         lock_file, self._lock_file = self._lock_file, None
         await asyncio.gather(*(worker.stop() for worker in self._workers))
-        self._close_own_template()
+        self._close_own_fork_server()
         if lock_file is not None:
             lock_file.close()
 
     async def spawn(self, role: str, *, is_concurrent: bool = False) -> Worker:
         """Return a started worker. A concurrent one runs coroutines on an event loop."""
-        if self._shared_template is not None and self._lock_file is not None:
+        if self._shared_fork_server is not None and self._lock_file is not None:
             try:
-                return await self._fork(self._shared_template, role, is_concurrent)
+                return await self._fork(self._shared_fork_server, role, is_concurrent)
             except UnavailableError as error:
                 if isinstance(error.__cause__, TimeoutError):
-                    raise  # The machine is overloaded, and another template would add to that
-                _logger.warning("starting a private template: %s", error)
-                self._shared_template = None
+                    raise  # The machine is overloaded, and another fork server would add to that
+                _logger.warning("starting a private fork server: %s", error)
+                self._shared_fork_server = None
         if self._lock_file is None:
             raise UnavailableError("the engine is not running")
-        self.prestart_template()
-        assert self._own_template is not None
-        template = self._own_template
+        self.prestart_fork_server()
+        assert self._own_fork_server is not None
+        fork_server = self._own_fork_server
         try:
-            return await self._fork(template, role, is_concurrent)
+            return await self._fork(fork_server, role, is_concurrent)
         except WorkerHungError:
-            if template is self._own_template:
-                self._close_own_template()
+            if fork_server is self._own_fork_server:
+                self._close_own_fork_server()
             raise
 
     async def prepare_worker(
@@ -107,15 +107,15 @@ class Spawner:
             raise
         return worker
 
-    def prestart_template(self) -> bool:
-        """Start the node's own template if a `spawn` would have to. Return whether it did."""
-        if self._shared_template is not None or self._lock_file is None:
+    def prestart_fork_server(self) -> bool:
+        """Start the node's own fork server if a `spawn` would have to. Return whether it did."""
+        if self._shared_fork_server is not None or self._lock_file is None:
             return False
-        if self._own_template is not None and self._own_template.process.poll() is None:
+        if self._own_fork_server is not None and self._own_fork_server.process.poll() is None:
             return False
-        self._close_own_template()
-        self._own_template = start_template(stderr=None)
-        self._restart_template_timer()
+        self._close_own_fork_server()
+        self._own_fork_server = start_fork_server(stderr=None)
+        self._restart_fork_server_timer()
         return True
 
     def create_spill_directory(self, worker: Worker) -> Path:
@@ -129,7 +129,7 @@ class Spawner:
         )
         return directory
 
-    async def _fork(self, template: Template, role: str, is_concurrent: bool) -> Worker:
+    async def _fork(self, fork_server: ForkServer, role: str, is_concurrent: bool) -> Worker:
         assert self._lock_file is not None
         control_socket, worker_socket = socket.socketpair()
         # Not a pipe, whose other end a process can reopen through /proc.
@@ -139,7 +139,7 @@ class Spawner:
             liveness_socket,
             role=role,
             is_concurrent=is_concurrent,
-            template_process_id=template.process.pid,
+            fork_server_process_id=fork_server.process.pid,
             on_call=self._watchdog.start_timer,
         )
         self._workers.add(worker)
@@ -148,9 +148,9 @@ class Spawner:
             async with asyncio.timeout(_START_TIMEOUT_SECONDS):
                 with worker_socket, worker_liveness_socket:
                     # The lock follows in a call: a request that waits in the socket of a paused
-                    # template must not hold it.
+                    # fork server must not hold it.
                     descriptors = [worker_socket.fileno(), worker_liveness_socket.fileno()]
-                    await _send_request(template, bytes([is_concurrent]), descriptors)
+                    await _send_request(fork_server, bytes([is_concurrent]), descriptors)
                 await worker.wait_until_started()
                 await worker.call("engine.worker_main:join_node", (role, self._lock_file), None)
         except BaseException as error:
@@ -160,11 +160,11 @@ class Spawner:
             raise
         return worker
 
-    def _replace_stopped_template(self) -> None:
+    def _replace_stopped_fork_server(self) -> None:
         """The replacement of a hung worker would otherwise hang too."""
-        if self._own_template is not None and is_stopped(self._own_template.process.pid):
-            self._close_own_template()
-            self.prestart_template()
+        if self._own_fork_server is not None and is_stopped(self._own_fork_server.process.pid):
+            self._close_own_fork_server()
+            self.prestart_fork_server()
 
     def _record_sandbox_error(self, error: SandboxUnavailableError) -> None:
         if self.sandbox_error is None:
@@ -173,32 +173,32 @@ class Spawner:
 
     def _remove_worker(self, worker: Worker) -> None:
         self._workers.discard(worker)
-        if not self._workers and self._own_template is not None:
-            self._restart_template_timer()
+        if not self._workers and self._own_fork_server is not None:
+            self._restart_fork_server_timer()
 
-    def _restart_template_timer(self) -> None:
-        if self._template_timer is not None:
-            self._template_timer.cancel()
-        self._template_timer = asyncio.get_running_loop().call_later(
-            self._config.idle_timeout_seconds, self._close_idle_template
+    def _restart_fork_server_timer(self) -> None:
+        if self._fork_server_timer is not None:
+            self._fork_server_timer.cancel()
+        self._fork_server_timer = asyncio.get_running_loop().call_later(
+            self._config.idle_timeout_seconds, self._close_idle_fork_server
         )
 
-    def _close_idle_template(self) -> None:
+    def _close_idle_fork_server(self) -> None:
         if not self._workers:
-            self._close_own_template()
+            self._close_own_fork_server()
 
-    def _close_own_template(self) -> None:
-        template, self._own_template = self._own_template, None
-        if template is not None:
-            template.close()
-            template.process.kill()
-            template.process.wait()
+    def _close_own_fork_server(self) -> None:
+        fork_server, self._own_fork_server = self._own_fork_server, None
+        if fork_server is not None:
+            fork_server.close()
+            fork_server.process.kill()
+            fork_server.process.wait()
 
 
-async def _send_request(template: Template, request: bytes, descriptors: list[int]) -> None:
+async def _send_request(fork_server: ForkServer, request: bytes, descriptors: list[int]) -> None:
     while True:
         try:
-            socket.send_fds(template.request_socket, [request], descriptors)
+            socket.send_fds(fork_server.request_socket, [request], descriptors)
             return
         except BlockingIOError:
             await asyncio.sleep(_RETRY_INTERVAL_SECONDS)

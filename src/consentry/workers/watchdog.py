@@ -85,5 +85,5 @@ def _is_hung(worker: Worker, observation: _Observation) -> bool:
     if worker.is_concurrent and observation.idle_seconds >= _PING_DELAY_SECONDS:
         # It may be waiting for a peer. If so, its answer takes CPU time.
         worker.call("engine.worker_main:answer_ping", (), None).cancel()
-    role = worker.role if worker.has_started else "template"
+    role = worker.role if worker.has_started else "fork server"
     return observation.idle_seconds >= _BLOCKED_SECONDS_MAX.get(role, _DEFAULT_BLOCKED_SECONDS_MAX)

@@ -17,7 +17,7 @@ _NODE_THRESHOLDS = {
         "_SELECTIVE_ROW_BYTES_MAX": 4,
     },
     "owner.scan.transfer": {"_PARALLEL_COST_MIN": 1000},
-    "owner.part_ranges": {"_OUTPUT_BYTES_PER_STRIPE": 300, "_FILTERED_BYTES_PER_KEY_BYTE": 1},
+    "owner.part_ranges": {"_OUTPUT_BYTES_PER_PART_RANGE": 300, "_FILTERED_BYTES_PER_KEY_BYTE": 1},
 }
 _WORKER_THRESHOLDS = {
     "owner.scan.estimates": {"_SAMPLE_ROW_COUNT": 8, "_SAMPLED_OUTPUT_BYTES_MIN": 300},

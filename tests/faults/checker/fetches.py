@@ -20,7 +20,7 @@ def list_fetch_records(history):
         if not (grant_times := rules.admit_fetch(fetch)):
             continue
         end = ends.get(fetch["fetch_id"], {"time": math.inf, "byte_count": math.inf})
-        response_bytes = min(end["byte_count"], sum(fetch["piece_bytes"].values()) or math.inf)
+        response_bytes = min(end["byte_count"], sum(fetch["block_bytes"].values()) or math.inf)
         response = "release", fetch["sender"], fetch["receiver"], response_bytes
         # The relay takes a large request for join keys. That of a step is never large.
         request = "join_keys", fetch["receiver"], fetch["sender"], fetch["request_bytes"]
@@ -94,7 +94,7 @@ class _FetchRules:
         if len(attempt_ids) == 1 and analysis.ready_at < math.inf and not analysis.reused_steps:
             return []  # Its only attempt read no step
         permit_time = _get_permit_time(analysis, fetch)
-        keys = [(fetch["attempt_id"], piece_id) for piece_id in fetch["piece_bytes"]]
+        keys = [(fetch["attempt_id"], piece_id) for piece_id in fetch["block_bytes"]]
         self._copy_counts.update(keys)
         copy_count = max((self._copy_counts[key] for key in keys), default=math.inf)
         is_permitted = copy_count <= _PIECE_COPY_COUNT_MAX and any(

@@ -190,7 +190,7 @@ def encode_request(contract, attempt, permits, fragment_name=None):
     permit_set = encode(PermitSet(attempt, tuple(permits.values())))
     return encode(
         ReleaseRequest(
-            permit_set, (InputRequest(fragment_name or contract.plan.fragments[0].name),)
+            permit_set, (InputRequest(fragment_name or contract.flows.fragments[0].name),)
         )
     )
 
@@ -237,8 +237,8 @@ def test_contract_sent_by_a_member_other_than_its_requester(
     ids=["aggregates", "source_columns", "row_filter"],
 )
 def test_flows_that_understate_the_sql(holder, contract, assert_rejected, changes):
-    plan = replace(contract.plan, fragments=(replace(contract.plan.fragments[0], **changes),))
-    request = RequestApproval(holder.signer.sign(replace(contract, plan=plan)), RUN_ID, 0)
+    plan = replace(contract.flows, fragments=(replace(contract.flows.fragments[0], **changes),))
+    request = RequestApproval(holder.signer.sign(replace(contract, flows=plan)), RUN_ID, 0)
     assert_rejected(holder.call(request), InvalidContractError, "exceeds the contract's flows")
 
 

@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from consentry.ir.plan import Column, Plan, Query
-from consentry.ir.stages import TASK_INDEX_PARAMETER, Stage, StageInput, find_piece_indexes
+from consentry.ir.stages import TASK_INDEX_PARAMETER, Stage, StageInput, find_block_indexes
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import ConflictError, RefusedError
 from consentry.owner.scan.scanners import Scanners
@@ -122,12 +122,12 @@ def test_task_that_exceeds_memory_is_divided(run_scenario, distribution):
             assert await query_parts(escrow, workspace, parts, NUMBERS, sql) == 1_200_000
 
 
-@pytest.mark.parametrize(("piece_bytes", "piece_count"), [(0, 20), (9000, 10), (1 << 20, 5)])
-def test_small_output_has_fewer_pieces(run_scenario, piece_bytes, piece_count):
+@pytest.mark.parametrize(("block_bytes", "piece_count"), [(0, 20), (9000, 10), (1 << 20, 5)])
+def test_small_output_has_fewer_pieces(run_scenario, block_bytes, piece_count):
     """A consumer of some of a piece's buckets reads only their rows."""
     inputs, relations = (StageInput("r", "f", "hash", "hash(n)"),), (Relation("r", NUMBERS),)
     stage = Stage("s", inputs, "FROM r", NUMBERS, "hash(n)")
-    task = StageTask(stage, 0, 20, duckdb.__version__, piece_bytes=piece_bytes)
+    task = StageTask(stage, 0, 20, duckdb.__version__, block_bytes=block_bytes)
 
     @run_scenario()
     async def _(escrow, owner):
@@ -139,7 +139,7 @@ def test_small_output_has_fewer_pieces(run_scenario, piece_bytes, piece_count):
             serve_buckets(owner, "SELECT range AS n FROM range(9000)", NUMBERS)
             pieces = await compute_task(task, await pull_buckets(workspace, owner, [0, 1, 2, 3]))
             assert len(pieces) == piece_count
-            parts = [pieces[index] for index in find_piece_indexes([3, 17], 20) & pieces.keys()]
+            parts = [pieces[index] for index in find_block_indexes([3, 17], 20) & pieces.keys()]
             outputs = await compute_task(replace(task, input_buckets={"r": (3, 17)}), parts)
             sql = CHECKSUM_SQL.format(
                 "(SELECT range AS n FROM range(9000) WHERE hash(n) % 20 IN (3, 17))"

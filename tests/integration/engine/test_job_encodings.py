@@ -50,7 +50,7 @@ def test_result_bytes_hold_no_value_of_an_excluded_row(run_scenario, function):
         assert marker not in data
 
 
-def test_striped_step_with_packed_columns_equals_pooled_duckdb(run_scenario):
+def test_step_filed_step_with_packed_columns_equals_pooled_duckdb(run_scenario):
     sql = "WITH saved AS (FROM alliance.t) FROM saved WHERE id % 97 = 0 OR kind IS NULL ORDER BY id"
 
     @run_scenario()

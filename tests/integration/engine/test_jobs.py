@@ -322,8 +322,8 @@ def test_saved_step_is_encrypted_reusable_and_deletable(run_scenario):
             output = await workspace.compute(job)
             assert (await read_result(escrow, output.result)).equals(run_pooled([owner], sql))
             (piece,) = output.steps.values()
-            (stripe,) = (escrow.config.saved_step_directory / piece.piece_id).iterdir()
-            assert b"secret" not in stripe.read_bytes()
+            (step_file,) = (escrow.config.saved_step_directory / piece.piece_id).iterdir()
+            assert b"secret" not in step_file.read_bytes()
             reused = ReusedStep("_reused_0", 0, "SELECT id FROM saved_step WHERE id < $limit")
             reuse_job = replace(
                 replace_query(job, "SELECT sum(id)::BIGINT FROM _reused_0"),

@@ -54,17 +54,17 @@ def test_stopped_worker_is_replaced(run_scenario, list_workers, role):
         await wait_until(lambda: all(map(has_exited, workers)))
 
 
-def test_stopped_template_is_replaced(tmp_path):
+def test_stopped_fork_server_is_replaced(tmp_path):
     async def run_scenario():
         earlier = psutil.Process().children()
         async with run_members(tmp_path, None) as (escrow, (owner,)):
             owner.write_part("SELECT range AS n FROM range(10)")
-            escrow.engine.prestart_template()
-            (template,) = set(psutil.Process().children()) - set(earlier)
-            template.suspend()
+            escrow.engine.prestart_fork_server()
+            (fork_server,) = set(psutil.Process().children()) - set(earlier)
+            fork_server.suspend()
             rows = await run_until_delivered(escrow, owner, "SELECT max(n) AS n FROM alliance.t")
             assert rows == [{"n": 9}]
-            assert has_exited(template)
+            assert has_exited(fork_server)
 
     uvloop.run(run_scenario())
 

@@ -14,7 +14,7 @@ from consentry.ir.plan import PlanRequest
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import Roster
 from consentry.wire.contract import Conditions
-from consentry.workers.fork_server import start_template
+from consentry.workers.fork_server import start_fork_server
 from consentry.workers.interface import Job
 from tests.support.engine import (
     create_member,
@@ -49,7 +49,7 @@ def test_node_imports_no_engine_library_and_its_paused_worker_dies_with_it(tmp_p
     with subprocess.Popen(command, stdout=subprocess.PIPE) as node:
         try:
             assert node.stdout.readline() == b"[]\n"
-            template, worker = psutil.Process(node.pid).children(recursive=True)
+            fork_server, worker = psutil.Process(node.pid).children(recursive=True)
             worker.suspend()
         finally:
             node.kill()
@@ -60,16 +60,16 @@ def test_node_imports_no_engine_library_and_its_paused_worker_dies_with_it(tmp_p
         except (psutil.NoSuchProcess, FileNotFoundError):
             return True
 
-    uvloop.run(wait_until(lambda: has_exited(worker) and has_exited(template)))
+    uvloop.run(wait_until(lambda: has_exited(worker) and has_exited(fork_server)))
 
 
-def test_new_boot_waits_for_earlier_workers_and_wipes_their_files(run_scenario, template):
+def test_new_boot_waits_for_earlier_workers_and_wipes_their_files(run_scenario, fork_server):
     @run_scenario(owner_count=0)
     async def _(escrow):
         await escrow.engine.find_tables((("sql", "SELECT 1"),))
         leftover = escrow.config.spill_directory / "leftover"
         leftover.touch()
-        engine = WorkerEngine(escrow.environment, escrow.config, template)
+        engine = WorkerEngine(escrow.environment, escrow.config, fork_server)
         escrow.engine._spawner._lock_file.close()  # Only the planner worker holds the lock now
         start = asyncio.create_task(engine.start("127.0.0.1", 0))
         await asyncio.sleep(0.2)
@@ -92,13 +92,13 @@ def test_idle_node_retires_every_worker_and_descriptor(run_scenario, list_worker
         await wait_until(lambda: not any(escrow.config.spill_directory.iterdir()))
 
 
-def test_node_starts_its_own_template_when_the_shared_one_is_gone(tmp_path):
-    template = start_template()
-    template.process.kill()
-    template.process.wait()
+def test_node_starts_its_own_fork_server_when_the_shared_one_is_gone(tmp_path):
+    fork_server = start_fork_server()
+    fork_server.process.kill()
+    fork_server.process.wait()
 
     async def find_tables():
-        member, _ = create_member(tmp_path, "bank_01", Roster([]), template)
+        member, _ = create_member(tmp_path, "bank_01", Roster([]), fork_server)
         await member.engine.start("127.0.0.1", 0)
         try:
             return await member.engine.find_tables((("sql", "FROM alliance.t"),))
@@ -106,19 +106,19 @@ def test_node_starts_its_own_template_when_the_shared_one_is_gone(tmp_path):
             await member.engine.stop()
 
     assert uvloop.run(find_tables()) == [(None, "t")]
-    template.close()
+    fork_server.close()
 
 
-def test_prestarted_template_stops_if_no_worker_is_needed(tmp_path):
+def test_prestarted_fork_server_stops_if_no_worker_is_needed(tmp_path):
     async def prestart():
         member, _ = create_member(tmp_path, "bank_01", Roster([]), None, idle_timeout_seconds=0.1)
         await member.engine.start("127.0.0.1", 0)
         try:
             earlier_children = set(psutil.Process().children())
-            assert member.engine.prestart_template()
-            assert not member.engine.prestart_template()
-            (template,) = set(psutil.Process().children()) - earlier_children
-            await wait_until(lambda: not template.is_running())
+            assert member.engine.prestart_fork_server()
+            assert not member.engine.prestart_fork_server()
+            (fork_server,) = set(psutil.Process().children()) - earlier_children
+            await wait_until(lambda: not fork_server.is_running())
         finally:
             await member.engine.stop()
 
@@ -147,11 +147,11 @@ def test_concurrent_jobs_share_a_bounded_pool(run_scenario, list_workers):
         assert len(list_workers("compute")) <= 2
 
 
-def test_sandbox_is_refused_if_it_would_expose_the_node_key(tmp_path, template):
+def test_sandbox_is_refused_if_it_would_expose_the_node_key(tmp_path, fork_server):
     async def compute():
-        member, _ = create_member(tmp_path, "bank_01", Roster([]), template)
+        member, _ = create_member(tmp_path, "bank_01", Roster([]), fork_server)
         config = dataclasses.replace(member.config, key_file=Path(pytest.__file__))
-        engine = WorkerEngine(member.environment, config, template)
+        engine = WorkerEngine(member.environment, config, fork_server)
         await engine.start("127.0.0.1", 0)
         try:
             job = Job(

@@ -119,7 +119,9 @@ async def submit_after_losing_hold_of_owner(*, is_witnessed, is_owner_reachable=
 def test_restored_requester_names_the_hold_of_an_owner_that_is_down(is_witnessed):
     run_simulation(submit_after_losing_hold_of_owner(is_witnessed=is_witnessed))
     edit = Edit(
-        "consent.witnesses:Witnesses.ask_member", "resources.hold.fetch_peer_hold(member)", "pass"
+        "consent.rollback.witnesses:Witnesses.ask_member",
+        "resources.hold.fetch_peer_hold(member)",
+        "pass",
     )
     with apply_mutation([edit]), pytest.raises(AssertionError):
         run_simulation(submit_after_losing_hold_of_owner(is_witnessed=is_witnessed))

@@ -91,12 +91,17 @@ async def approve_before_a_rule(is_concurrent):
         (
             False,
             Edit(
-                "consent.decisions:Decisions.assess_contract",
+                "consent.approval.decisions:Decisions.assess_contract",
                 "endorsement_prefix in records",
                 "False",
             ),
         ),
-        (True, Edit("consent.reviews:Reviews._find_rule_approval", "if is_approved", "if False")),
+        (
+            True,
+            Edit(
+                "consent.approval.reviews:Reviews._find_rule_approval", "if is_approved", "if False"
+            ),
+        ),
     ],
 )
 def test_rule_keeps_the_conditions_of_a_first_approval(is_concurrent, edit):
@@ -152,7 +157,7 @@ async def fetch_after_an_upgrade():
             analyst = await finish_run(world, lambda item: item.submit(draft))
             assert await analyst.fetch_result(REQUESTER)
         engine = world.list_machines(OWNERS[0])[0].engine
-        engine.find_form_defect = mock.AsyncMock(return_value="it uses max")
+        engine.find_aggregation_violation = mock.AsyncMock(return_value="it uses max")
         state = await workload.officers[OWNERS[0]].get_state(analyst.status.contract_id)
         assert not await analyst.fetch_result(REQUESTER)
         assert (state, analyst.refusals[0][0]) == ("suspended", RefusalReason.POLICY_VIOLATION)
@@ -211,13 +216,13 @@ def test_join_column_of_an_earlier_approval_may_gain_an_allowed_use(
 
 def test_gained_use_that_no_permit_checks_is_detected(monkeypatch):
     monkeypatch.setattr(planner, "create_plan", understate_uses)
-    edit = Edit("consent.plans:Plans.add_current_uses", "flows is contract.plan", "True")
+    edit = Edit("consent.plans:Plans.add_current_uses", "flows is contract.flows", "True")
     with apply_mutation([edit]):
         assert run_simulation(run_with_a_gained_use(monkeypatch, ["join"], True)) == "ready"
 
 
 def test_approval_of_an_earlier_release_is_evaluated_again():
     run_simulation(fetch_after_an_upgrade())
-    edit = Edit("consent.decisions:is_evaluated", "is_current and", "")
+    edit = Edit("consent.approval.decisions:is_evaluated", "is_current and", "")
     with apply_mutation([edit]), pytest.raises(AssertionError):
         run_simulation(fetch_after_an_upgrade())

@@ -135,15 +135,19 @@ def test_node_with_outdated_roster_releases_nothing():
     ("edit", "create_scenario"),
     [
         (
-            Edit("consent.renewals:select_covered", "in decisions.values()", "in ()"),
+            Edit("consent.permits.renewals:select_covered", "in decisions.values()", "in ()"),
             lambda: revoke_added_escrow("after_decision"),
         ),
         (
-            Edit("consent.renewals:select_covered", "record.group == RENEWAL_GROUP", "False"),
+            Edit(
+                "consent.permits.renewals:select_covered", "record.group == RENEWAL_GROUP", "False"
+            ),
             lambda: revoke_added_escrow("before_decision"),
         ),
         (
-            Edit("consent.decisions:Decisions._decide_renewal", "in added_scopes]", "in ()]"),
+            Edit(
+                "consent.approval.decisions:Decisions._decide_renewal", "in added_scopes]", "in ()]"
+            ),
             lambda: revoke_added_escrow("before_marker"),
         ),
         (
@@ -199,7 +203,7 @@ def test_member_stops_a_download_under_the_permit_of_one_that_it_removes():
             assert fetch.is_closed
 
     run_simulation(run_scenario())
-    edit = Edit("consent.removals:Removals._stop_local_work", ", *held.approvers", ",")
+    edit = Edit("consent.invalidation.removals:Removals._stop_local_work", ", *held.approvers", ",")
     with apply_mutation([edit]), pytest.raises(AssertionError):
         run_simulation(run_scenario())
 

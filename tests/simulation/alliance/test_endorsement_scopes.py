@@ -92,7 +92,7 @@ async def distrust_escrow(*, is_revoked):
                 "protocol.approving:is_endorsement_current", "scope, item.generation)", "scope, 0)"
             ),
         ),
-        (True, Edit("consent.endorsements:list_endorsers", "not in named", "in ()")),
+        (True, Edit("consent.approval.endorsements:list_endorsers", "not in named", "in ()")),
     ],
 )
 def test_reinstated_escrow_keeps_only_the_conditions_of_a_first_approval(is_revoked_later, edit):
@@ -107,7 +107,7 @@ def test_distrusting_an_escrow_keeps_the_first_approval():
 
 def test_distrusting_a_revoked_escrow_revives_no_first_approval():
     run_simulation(distrust_escrow(is_revoked=True))
-    edit = Edit("consent.endorsements:list_endorsers", "revocations.keys()", "set()")
+    edit = Edit("consent.approval.endorsements:list_endorsers", "revocations.keys()", "set()")
     with apply_mutation([edit]), pytest.raises(AssertionError):
         run_simulation(distrust_escrow(is_revoked=True))
 
@@ -143,7 +143,7 @@ async def revoke_temporarily_trusted_escrow(scope, is_reinstated):
 @pytest.mark.parametrize("kind", ["escrow", "counterparty"])
 def test_revocation_of_a_temporarily_trusted_escrow_voids_the_first_approval(kind, is_reinstated):
     run_simulation(revoke_temporarily_trusted_escrow(Scope(kind, ESCROW), is_reinstated))
-    edit = Edit("consent.endorsements:_has_revoked_escrow", "not in checked", "in ()")
+    edit = Edit("consent.approval.endorsements:_has_revoked_escrow", "not in checked", "in ()")
     with apply_mutation([edit]), pytest.raises(AssertionError):
         run_simulation(revoke_temporarily_trusted_escrow(Scope(kind, ESCROW), is_reinstated))
 

@@ -48,7 +48,7 @@ def test_hedged_run_saves_its_step_once(has_stages):
 
 def test_step_id_that_depends_on_the_attempt_is_detected():
     edit = Edit(
-        "escrow.saved_steps:SavedSteps._compute_step_id",
+        "escrow.store.saved_steps:SavedSteps._compute_step_id",
         "step.label,",
         "step.label, resources.environment.node,",
     )
@@ -96,7 +96,7 @@ def test_revocation_waits_for_the_gateway_of_a_released_result():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the issuer trusts the escrow")
 def test_revocation_waits_for_the_gateway_if_the_escrow_denies_its_release():
     edit = Edit(
-        "consent.releases:ReleaseLog.fence_attempts",
+        "consent.permits.releases:ReleaseLog.fence_attempts",
         "may_have_forgotten or _get_permit_set_key(attempt_id) not in absent_keys",
         "False",
     )

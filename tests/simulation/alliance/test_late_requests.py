@@ -117,12 +117,12 @@ async def delay_accepted_hold_end():
 
 MUTATIONS = {
     delay_accepted_hold_end: Edit(
-        "consent.hold_confirmations:HoldConfirmations._settle_end",
+        "consent.rollback.hold_confirmations:HoldConfirmations._settle_end",
         "await self._decide_end(epoch, policy_version, None)",
         "pass",
     ),
     delay_accepted_reinstatement: Edit(
-        "consent.revocations:Revocations._start_request",
+        "consent.invalidation.revocations:Revocations._start_request",
         "target = ScopeGeneration(scope, target.generation + 1)",
         "return last_record",
     ),
@@ -132,7 +132,7 @@ MUTATIONS = {
         "self._environment.create_id()",
     ),
     delay_copy_of_refused_hold_end: Edit(
-        "consent.hold_confirmations:HoldConfirmations.end_hold",
+        "consent.rollback.hold_confirmations:HoldConfirmations.end_hold",
         "await outcome.decide_checks(check_request, HoldStatus)",
         "await self._check_status(request); await self._older_attempts.announce_hold()",
     ),

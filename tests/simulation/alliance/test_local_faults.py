@@ -84,7 +84,7 @@ def test_restored_revocation_is_not_acknowledged_while_a_forgotten_permit_is_ope
 
     run_simulation(run_scenario())
     edit = Edit(
-        "consent.older_attempts:OlderAttempts.list_unconfirmed_since",
+        "consent.rollback.older_attempts:OlderAttempts.list_unconfirmed_since",
         "marker_key in stored",
         "True",
     )

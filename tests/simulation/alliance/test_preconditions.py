@@ -66,7 +66,9 @@ def test_no_row_is_counted_without_the_permit_of_another_approver(is_paused):
 @pytest.mark.parametrize("is_exchange_skipped", [False, True])
 def test_failed_precondition_of_one_owner_stops_every_release(is_exchange_skipped, monkeypatch):
     monkeypatch.setattr(Analyst, "_check_refusal", lambda *_: None)
-    skip = Edit("consent.attempts:Attempts.confirm_preconditions", "permit.is_provisional", "False")
+    skip = Edit(
+        "consent.permits.attempts:Attempts.confirm_preconditions", "permit.is_provisional", "False"
+    )
 
     async def run_scenario():
         async with start_workload(0) as workload:
@@ -105,10 +107,17 @@ async def revoke_with_buffered_outcome(is_holder_silent):
 @pytest.mark.parametrize(
     ("is_holder_silent", "edit"),
     [
-        (False, Edit("consent.attempts:Attempts.discard_outcomes", "+held.unanswered", "()")),
+        (
+            False,
+            Edit("consent.permits.attempts:Attempts.discard_outcomes", "+held.unanswered", "()"),
+        ),
         (
             True,
-            Edit("consent.preconditions:Preconditions._handle_read", "not is_received", "False"),
+            Edit(
+                "consent.approval.preconditions:Preconditions._handle_read",
+                "not is_received",
+                "False",
+            ),
         ),
     ],
 )

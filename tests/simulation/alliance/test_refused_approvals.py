@@ -66,20 +66,22 @@ async def race_approval_with_decision(*, is_by_rule, is_refusal_delayed):
             False,
             True,
             True,
-            Edit("consent.decisions:Decisions.assess_contract", "decision.officers", "False"),
+            Edit(
+                "consent.approval.decisions:Decisions.assess_contract", "decision.officers", "False"
+            ),
         ),
         (
             True,
             False,
             True,
-            Edit("consent.endorsements:list_endorsements", "not in closures", "not in ()"),
+            Edit("consent.approval.endorsements:list_endorsements", "not in closures", "not in ()"),
         ),
         (
             True,
             True,
             False,
             Edit(
-                "consent.reviews:Reviews.approve",
+                "consent.approval.reviews:Reviews.approve",
                 "decision = await self._withdraw",
                 "await self._withdraw",
             ),
@@ -163,7 +165,7 @@ def test_refused_approval_adds_no_condition_to_a_concurrent_renewal():
 
     is_refused, conditions = run_simulation(run_scenario())
     assert conditions == (Conditions() if is_refused else LIMIT)
-    edit = Edit("consent.decisions:Decisions.settle_renewals", "decision.officers", "True")
+    edit = Edit("consent.approval.decisions:Decisions.settle_renewals", "decision.officers", "True")
     with apply_mutation([edit]):
         assert run_simulation(run_scenario()) == (True, LIMIT)
 

@@ -200,7 +200,7 @@ def test_fetch_from_a_removed_escrow_ends_despite_a_policy_refusal(policy_fields
     if is_recorded:
         edit = Edit("runs.refusals:check_contract_end", "_get_refusal_key(status)", '"missing"')
     else:
-        edit = Edit("consent.validity:Validity._handle_request", "not is_revoked", "False")
+        edit = Edit("consent.approval.validity:Validity._handle_request", "not is_revoked", "False")
     with apply_mutation([edit]), pytest.raises(UnavailableError):
         run_simulation(run_scenario())
 
@@ -349,7 +349,7 @@ async def replace_member_after_hold(has_new_key):
 def test_member_with_a_new_key_confirms_the_hold_again():
     assert run_simulation(replace_member_after_hold(has_new_key=True))
     assert not run_simulation(replace_member_after_hold(has_new_key=False))
-    function_name = "consent.older_attempts:OlderAttempts._get_confirmation_key"
+    function_name = "consent.rollback.older_attempts:OlderAttempts._get_confirmation_key"
     with apply_mutation([Edit(function_name, "record is None", "True")]):
         assert not run_simulation(replace_member_after_hold(has_new_key=True))
 
@@ -403,6 +403,8 @@ def test_hold_awaits_only_the_nodes_of_a_replaced_members_successor():
             return (await machine.process.create_task(call)).state
 
     assert run_simulation(run_scenario()) == "acknowledged"
-    edit = Edit("consent.older_attempts:OlderAttempts._close_at_member", "!= verify_key", "is None")
+    edit = Edit(
+        "consent.rollback.older_attempts:OlderAttempts._close_at_member", "!= verify_key", "is None"
+    )
     with apply_mutation([edit]), pytest.raises(RevocationPendingError, match="requester/2"):
         run_simulation(run_scenario())

@@ -48,7 +48,7 @@ def test_queued_run_recomputes_a_step_that_expires(queue_class, method_name, has
 
     assert run_scenario(RETENTION_SECONDS - 5)
     assert not run_scenario(RETENTION_SECONDS + 5)
-    edit = Edit("escrow.objects:check_retention", "step.expires_at <= now", "False")
+    edit = Edit("escrow.store.objects:check_retention", "step.expires_at <= now", "False")
     with apply_mutation([edit]):
         assert run_scenario(RETENTION_SECONDS + 5)
 
@@ -87,6 +87,6 @@ async def is_expired_step_a_candidate():
 def test_run_does_not_select_an_expired_step():
     """`check_retention` hides the removal of this check from the checker."""
     assert not run_simulation(is_expired_step_a_candidate())
-    edit = Edit("escrow.saved_steps:SavedSteps.find_reuse", "item.expires_at > now", "True")
+    edit = Edit("escrow.store.saved_steps:SavedSteps.find_reuse", "item.expires_at > now", "True")
     with apply_mutation([edit]):
         assert run_simulation(is_expired_step_a_candidate())

@@ -67,14 +67,16 @@ def test_template_approves_under_the_reviewed_columns():
         (
             ALL_COLUMNS,
             Edit(
-                "model.hashes:get_template_hash",
+                "contracts.hashes:get_template_hash",
                 "_list_columns(contract.computation)",
                 "[]",
             ),
         ),
         (
             planner.COLUMNS,
-            Edit("consent.decisions:Decisions.evaluate_rules", "if is_by_hash", "if False"),
+            Edit(
+                "consent.approval.decisions:Decisions.evaluate_rules", "if is_by_hash", "if False"
+            ),
         ),
     ],
     ids=["completed_share", "incomplete_share"],
@@ -91,7 +93,7 @@ def test_template_that_was_reviewed_with_an_incomplete_share_approves_nothing(
 def test_template_approves_nothing_after_another_owner_changes_the_united_type():
     columns = ALL_COLUMNS, (*planner.COLUMNS, Column("score", "DECIMAL(21,2)"))
     assert run_simulation(get_state_after_change(*columns)) == "pending"
-    with apply_mutation([Edit("model.hashes:_list_columns", "column.type", '""')]):
+    with apply_mutation([Edit("contracts.hashes:_list_columns", "column.type", '""')]):
         assert run_simulation(get_state_after_change(*columns)) == "approved"
 
 
@@ -99,5 +101,5 @@ def test_template_approves_nothing_after_the_first_owner_reorders_its_columns():
     columns = ALL_COLUMNS, ALL_COLUMNS[::-1]
     assert run_simulation(get_state_after_change(*columns, OWNERS[::-1])) == "pending"
     call = "_list_columns(contract.computation)"
-    with apply_mutation([Edit("model.hashes:get_template_hash", call, f"sorted({call})")]):
+    with apply_mutation([Edit("contracts.hashes:get_template_hash", call, f"sorted({call})")]):
         assert run_simulation(get_state_after_change(*columns, OWNERS[::-1])) == "approved"

@@ -159,7 +159,7 @@ async def roll_back_with_silent_keepers(silent_members):
 
 def test_nothing_flows_to_a_member_that_was_not_asked():
     run_simulation(roll_back_with_silent_keepers([REQUESTER]))
-    edit = Edit("consent.witnesses:Witnesses._check_answers", "if unasked or", "if")
+    edit = Edit("consent.rollback.witnesses:Witnesses._check_answers", "if unasked or", "if")
     with apply_mutation([edit]), pytest.raises(AssertionError):
         run_simulation(roll_back_with_silent_keepers([REQUESTER]))
 

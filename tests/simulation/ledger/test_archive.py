@@ -156,7 +156,7 @@ SCENARIOS = [
     replace_every_disk_in_turn,
 ]
 _ARCHIVER = "ledger.archive.archiver:Archiver"
-_INDEX = "ledger.index:RecordIndex"
+_INDEX = "ledger.storage.index:RecordIndex"
 _READER = "ledger.archive.reader:ArchiveReader"
 _REPLICATION = "ledger.archive.replication:ArchiveReplication"
 _RULE = "ledger.archive.rule:is_archivable"

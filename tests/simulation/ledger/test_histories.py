@@ -140,7 +140,11 @@ async def roll_back_majority_across_cold_start(seed):
 
 MUTATIONS = {
     "pull_ignores_history": (
-        Edit("ledger.history:History.is_continuation", "state.record is None or", "True or"),
+        Edit(
+            "ledger.replication.history:History.is_continuation",
+            "state.record is None or",
+            "True or",
+        ),
         start_node_after_forced_recovery,
     ),
     "batch_ignores_history": (
@@ -152,11 +156,15 @@ MUTATIONS = {
         reconnect_running_node_after_forced_recovery,
     ),
     "cold_start_continues_history": (
-        Edit("ledger.recovery:Recovery._start_history", "self._has_waiver()", "history.key"),
+        Edit(
+            "ledger.replication.recovery:Recovery._start_history",
+            "self._has_waiver()",
+            "history.key",
+        ),
         restore_later_backup_after_rollback,
     ),
     "waived_node_joins_late": (
-        Edit("ledger.history:History.get_state", "boot_ids = ()", "pass"),
+        Edit("ledger.replication.history:History.get_state", "boot_ids = ()", "pass"),
         delay_waived_node_until_missing_node_returns,
     ),
 }

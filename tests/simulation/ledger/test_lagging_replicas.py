@@ -149,7 +149,9 @@ def test_replacement_waits_if_the_only_copy_of_a_record_has_a_corrupt_header():
 
 
 def test_listing_that_skips_a_corrupt_row_is_detected():
-    edit = Edit("ledger.index:RecordIndex._read_rows", "rows[index] = header", "del rows[index]")
+    edit = Edit(
+        "ledger.storage.index:RecordIndex._read_rows", "rows[index] = header", "del rows[index]"
+    )
     with apply_mutation([edit]), pytest.raises(AssertionError, match="without the record"):
         test_replacement_waits_if_the_only_copy_of_a_record_has_a_corrupt_header()
 

@@ -14,7 +14,7 @@ class ReducedRun:
 
     def __init__(self, alliance, plan, values=None):
         self._alliance, self._values = alliance, values or {}
-        self.plan = plan.apply_unmeasured_sql()
+        self.plan = plan.apply_deduplicated_sql()
         self.outcomes = []  # Of each local join or key flow
         self.key_counts = []  # Of each key set that left the escrow
         for join in self.plan.local_joins:

@@ -15,7 +15,7 @@ EPOCH_SECONDS = 1_800_000_000.0
 
 
 def get_member_key(member):
-    """Return the key of the simulated signature scheme, which is symmetric."""
+    """Return the key of the simulated signature layout, which is symmetric."""
     return member.encode()
 
 

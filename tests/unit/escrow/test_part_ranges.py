@@ -21,12 +21,12 @@ def test_short_window_of_a_large_table_is_sent_at_once():
     assert estimate_inputs([create_scan([0] * 88 + [MIB] * 2, 4)], 5, 64 * MIB) is None
 
 
-def test_stripes_share_the_candidate_parts_and_not_the_table():
+def test_part_ranges_share_the_candidate_parts_and_not_the_table():
     (estimate,) = estimate_inputs([create_scan([0] * 80 + [MIB] * 10, 30)], 5, 64 * MIB)
     assert estimate == InputEstimate(256 * MIB, (82, 84, 86, 88))
 
 
-def test_lookup_is_striped_for_its_scan_although_it_returns_nothing():
+def test_lookup_is_part_ranged_for_its_scan_although_it_returns_nothing():
     (estimate,) = estimate_inputs([create_scan([MIB] * 90, 0)], 5, 64 * MIB)
     assert estimate == InputEstimate(1, (18, 36, 54, 72))
 
@@ -55,7 +55,7 @@ def test_streams_cover_every_part_of_every_input_once():
             (int(item.fragment_name), part_index)
             for stream in streams
             for item in stream
-            for part_index in range(12)[item.stripe.start : item.stripe.end]
+            for part_index in range(12)[item.part_range.start : item.part_range.end]
         ]
         assert sorted(covered) == [(i, j) for i in range(len(inputs)) for j in range(12)]
 

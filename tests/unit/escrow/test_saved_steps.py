@@ -58,39 +58,39 @@ def create_table(batch_count):
     return pyarrow.Table.from_batches(batches[:batch_count], batches[0].schema)
 
 
-def write_stripes(directory, table, stripe_count):
-    stripes = [
+def write_step_files(directory, table, step_file_count):
+    step_files = [
         ObjectFile(io.FileIO(directory / str(index), "x+"), os.urandom(32))
-        for index in range(stripe_count)
+        for index in range(step_file_count)
     ]
     with ThreadPoolExecutor(2) as executor:
-        summaries = write_saved_step(table.to_reader(), stripes, executor, 0)
+        summaries = write_saved_step(table.to_reader(), step_files, executor, 0)
     assert sum(summary.row_count for summary in summaries) == table.num_rows
-    return stripes
+    return step_files
 
 
 @pytest.mark.parametrize("batch_count", [0, 1, 7])
-@pytest.mark.parametrize("stripe_count", [1, 3])
+@pytest.mark.parametrize("step_file_count", [1, 3])
 @pytest.mark.parametrize("group_bytes", [1, 10_000])
-def test_stripes_preserve_the_rows_and_their_order(
-    tmp_path, monkeypatch, batch_count, stripe_count, group_bytes
+def test_step_files_preserve_the_rows_and_their_order(
+    tmp_path, monkeypatch, batch_count, step_file_count, group_bytes
 ):
     monkeypatch.setattr(relations, "_GROUP_BYTES_MIN", group_bytes)
     table = create_table(batch_count)
-    stripes = write_stripes(tmp_path, table, stripe_count)
-    actual = pyarrow.table(open_saved_step([stripes], None))
+    step_files = write_step_files(tmp_path, table, step_file_count)
+    actual = pyarrow.table(open_saved_step([step_files], None))
     assert actual.cast(table.schema).equals(table)
-    for stripe in stripes:
-        stripe.file.close()
+    for step_file in step_files:
+        step_file.file.close()
 
 
-def test_missing_stripe_is_detected(tmp_path):
-    stripes = write_stripes(tmp_path, create_table(7), 3)
-    for stripe_count in (0, 2):
+def test_missing_step_file_is_detected(tmp_path):
+    step_files = write_step_files(tmp_path, create_table(7), 3)
+    for step_file_count in (0, 2):
         with pytest.raises(DamagedStepError, match="incomplete"):
-            open_saved_step([stripes[:stripe_count]], None)
-    for stripe in stripes:
-        stripe.file.close()
+            open_saved_step([step_files[:step_file_count]], None)
+    for step_file in step_files:
+        step_file.file.close()
 
 
 @pytest.mark.parametrize(
@@ -123,14 +123,14 @@ def test_step_has_the_same_type_and_values_in_sql(
     monkeypatch.setattr(saved_steps, "group_by_size", lambda items, *_: zip(items, items))  # noqa: B905
     arrays = [pyarrow.array(values * 5, column_type) for values in (first_values, second_values)]
     table = pyarrow.table({"value": pyarrow.chunked_array(c for a in arrays for c in (a[4:], a))})
-    stripes = write_stripes(tmp_path, table, 2)
+    step_files = write_step_files(tmp_path, table, 2)
     with open_session({}, 1, 1 << 30) as session:
-        session.add_source("actual", open_saved_step([stripes], None))
+        session.add_source("actual", open_saved_step([step_files], None))
         session.add_source("expected", relations.create_table_source(table))
         actual, expected = (
             session.open_reader(f"SELECT value, typeof(value) FROM {name}").read_all()
             for name in ("actual", "expected")
         )
     assert actual.equals(expected)
-    for stripe in stripes:
-        stripe.file.close()
+    for step_file in step_files:
+        step_file.file.close()

@@ -27,7 +27,9 @@ def test_share_request_is_encrypted_with_a_key_of_the_owner(monkeypatch):
 
     monkeypatch.setattr(shares, "CellPuller", lambda *_: Mock(pull_stream=pull_stream))
     monkeypatch.setattr(shares, "pull_from_owner", pull_from_owner)
-    source = Mock(owner="bank_01", node_index=0, fragment_name="accounts", stripe=expected.stripe)
+    source = Mock(
+        owner="bank_01", node_index=0, fragment_name="accounts", part_range=expected.part_range
+    )
     asyncio.run(shares.ShareLoader(resources, Mock(), execution, Mock())._pull_source(source))
 
     payload = execution.workspace.pull.call_args.args[1]

@@ -6,12 +6,12 @@ from unittest import mock
 import duckdb
 import pytest
 
-from consentry.escrow.stages.layout import STAGED_ROWS, Scheme, can_combine_scans
+from consentry.escrow.stages.layout import STAGED_ROWS, ExecutionLayout, can_combine_scans
 from consentry.escrow.stages.messages import Task
 from consentry.escrow.stages.session import Session
 from consentry.ir.plan import Column, PlanRequest, TableSchema
 from consentry.planner import api
-from consentry.workers.interface import StagedInput, StagedPart, TaskResult
+from consentry.workers.interface import SpooledInput, StagedInput, TaskResult
 from tests.support.planner.stage_execution import plan_stages
 
 BUCKET_COUNT = 4
@@ -23,24 +23,26 @@ ROWS_SQL = """
 
 
 def plan_left_join(items_sql, suffix_sql=""):
-    """Return the request, its scheme and the preserved fragment, whose NULL keys are spread."""
+    """Return the request, its layout and the preserved fragment, whose NULL keys are spread."""
     tables = tuple(TableSchema(None, name, COLUMNS) for name in ("payments", "receipts"))
     request = PlanRequest((("sql", f"SELECT {items_sql} {JOIN_SQL} {suffix_sql}"),), tables)
     plan = api.create_plan(request)
     stage_plan = plan_stages(request, plan, lambda _: 1 << 30)
-    scheme = Scheme("contract", "run", {}, plan.fragments, stage_plan, None, BUCKET_COUNT, 1, 1, ())
+    layout = ExecutionLayout(
+        "contract", "run", {}, plan.fragments, stage_plan, None, BUCKET_COUNT, 1, 1, ()
+    )
     fragment = next(item for item in plan.fragments if item.table == "payments")
-    assert scheme.get_layout(fragment.name).spreads_nulls
-    return request, scheme, fragment
+    assert layout.get_layout(fragment.name).spreads_nulls
+    return request, layout, fragment
 
 
-async def capture_hash_task(request, scheme, name):
+async def capture_hash_task(request, layout, name):
     resources = mock.Mock()
     resources.engine.find_hash_keys = mock.AsyncMock(return_value=api.find_hash_keys(request))
-    staged_inputs = [StagedInput(name, "bank_01", StagedPart("part", 1))]
+    staged_inputs = [StagedInput(name, "bank_01", SpooledInput("part", 1))]
     execution, unused = mock.Mock(), mock.Mock()
     execution.held.permit_set = None
-    session = Session(resources, unused, unused, execution, scheme, unused, unused, staged_inputs)
+    session = Session(resources, unused, unused, execution, layout, unused, unused, staged_inputs)
     session.store = mock.Mock()
     with mock.patch.object(session, "_run_stage", return_value=TaskResult({}, {})) as run_stage:
         await session.run_task(Task(name, (STAGED_ROWS,)))
@@ -49,11 +51,11 @@ async def capture_hash_task(request, scheme, name):
 
 def test_retained_and_fresh_rows_with_a_null_key_go_to_the_same_buckets():
     """Retained timestamps are exact, while an owner truncates those that it sends afresh."""
-    request, scheme, fragment = plan_left_join("a.booked::DATE, median(b.payee)", "GROUP BY 1")
+    request, layout, fragment = plan_left_join("a.booked::DATE, median(b.payee)", "GROUP BY 1")
     assert fragment.time_units == (("booked", "day"),)
-    assert scheme.is_deterministic(fragment.name)
+    assert layout.is_deterministic(fragment.name)
 
-    stage = asyncio.run(capture_hash_task(request, scheme, fragment.name)).stage
+    stage = asyncio.run(capture_hash_task(request, layout, fragment.name)).stage
 
     def list_bucket_days(rows_sql):
         return duckdb.sql(f"""
@@ -68,12 +70,12 @@ def test_retained_and_fresh_rows_with_a_null_key_go_to_the_same_buckets():
     ("items_sql", "expected"), [("a.fee > 10", True), ("a.fee > 10, year(a.booked)", False)]
 )
 def test_scans_are_combined_only_if_they_share_a_row_of_each_group(items_sql, expected):
-    _, scheme, fragment = plan_left_join(f"DISTINCT {items_sql}, b.fee")
+    _, layout, fragment = plan_left_join(f"DISTINCT {items_sql}, b.fee")
     rows = ["(NULL, TIMESTAMP '2026-01-01', 50)", "(NULL, TIMESTAMP '2026-01-02', 20)"]
 
     def scan_rows(task_rows):
         source = f"source(payee, booked, fee) AS (VALUES {', '.join(task_rows)})"
-        return set(duckdb.sql(f"WITH {source} FROM ({fragment.unmeasured_sql})").fetchall())
+        return set(duckdb.sql(f"WITH {source} FROM ({fragment.deduplicated_sql})").fetchall())
 
     has_common_row = bool(scan_rows(rows) & (scan_rows(rows[:1]) | scan_rows(rows[1:])))
-    assert can_combine_scans(scheme.plan, fragment) == has_common_row == expected
+    assert can_combine_scans(layout.plan, fragment) == has_common_row == expected

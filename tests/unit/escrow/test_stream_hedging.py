@@ -1,4 +1,4 @@
-"""A stripe that lags behind the others also starts on the next replica."""
+"""A part range that lags behind the others also starts on the next replica."""
 
 import asyncio
 from functools import partial
@@ -15,7 +15,7 @@ NODES = [NodeId("bank", index) for index in range(5)]
 @pytest.mark.parametrize(
     ("slow_indexes", "expected_repeats"), [((), []), ((1,), [(1, 2)]), ((0, 3), [(0, 1), (3, 4)])]
 )
-def test_only_lagging_stripes_start_on_the_next_replica(
+def test_only_lagging_part_ranges_start_on_the_next_replica(
     monkeypatch, slow_indexes, expected_repeats
 ):
     monkeypatch.setattr(stream_hedging, "_LAG_SECONDS", 0.05)
@@ -27,14 +27,16 @@ def test_only_lagging_stripes_start_on_the_next_replica(
     engine = SimpleNamespace(is_path_stalled=lambda node: False)
     resources, requests = SimpleNamespace(transport=transport, engine=engine), []
 
-    async def pull_from_node(stripe_index, node, stalled):
-        requests.append((stripe_index, node.index))
+    async def pull_from_node(part_range_index, node, stalled):
+        requests.append((part_range_index, node.index))
         if node.index in slow_indexes:
             await asyncio.Future()
 
-    def pull_stripe(index, lagging):
+    def pull_part_range(index, lagging):
         pull = partial(pull_from_node, index)
         return stream_hedging.pull_from_replicas(resources, NODES, pull, index, lagging=lagging)
 
-    asyncio.run(stream_hedging.pull_stripes([partial(pull_stripe, index) for index in range(5)]))
+    asyncio.run(
+        stream_hedging.pull_part_ranges([partial(pull_part_range, index) for index in range(5)])
+    )
     assert sorted(item for item in requests if item[0] != item[1]) == expected_repeats

@@ -4,7 +4,7 @@ from itertools import pairwise
 from types import SimpleNamespace
 
 from consentry.escrow.stages.graph import TaskGraph, format_task_key
-from consentry.escrow.stages.layout import Scheme
+from consentry.escrow.stages.layout import ExecutionLayout
 from consentry.escrow.stages.messages import Location, TaskOutput
 from consentry.ir.plan import Plan
 from consentry.ir.stages import Stage, StageInput, StagePlan
@@ -21,8 +21,8 @@ def create_graph(home):
     )
     plan = StagePlan((), stages, Plan((), (), ()), ("third",), (), "")
     fragments = (SimpleNamespace(name="fragment"),)
-    scheme = Scheme("", "", {}, fragments, plan, None, BUCKET_COUNT, 1, 1, (), {}, {}, {})
-    return TaskGraph(scheme, home, [home])
+    layout = ExecutionLayout("", "", {}, fragments, plan, None, BUCKET_COUNT, 1, 1, (), {}, {}, {})
+    return TaskGraph(layout, home, [home])
 
 
 def test_task_lists_each_execution_behind_it_once():

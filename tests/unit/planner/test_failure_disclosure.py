@@ -5,7 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from consentry.ir.plan import FormRequest
-from consentry.planner.api import find_form_defect
+from consentry.planner.api import find_aggregation_violation
 from tests.support.planner.execution import Alliance
 from tests.unit.planner.test_group_guards import (
     SUM,
@@ -82,7 +82,7 @@ def test_unread_column_tests_no_column_that_allows_only_aggregate(banks):
     request = create_request(banks, sql)
     secrets = (("accounts", "balance"),)
     form_request = FormRequest(request, (), request.group_guard.tables, (), (), secrets)
-    assert "allows only" in find_form_defect(form_request)
+    assert "allows only" in find_aggregation_violation(form_request)
 
 
 def test_checked_query_runs_with_the_types_that_were_checked(banks):
@@ -122,9 +122,9 @@ def test_alliance_table_has_the_weights_of_the_requester(banks, tables, is_safe)
 def test_subject_of_another_owner_is_not_counted_if_it_allows_only_aggregate(banks, output):
     request = create_request(banks, f"SELECT {output} FROM alliance.accounts", subject="balance")
     request = FormRequest(request, (), request.group_guard.tables, ("bank_01",))
-    assert find_form_defect(request) is None
+    assert find_aggregation_violation(request) is None
     request = replace(request, aggregate_only_columns=(("accounts", "balance"),))
-    assert "another owner names as the subject" in find_form_defect(request)
+    assert "another owner names as the subject" in find_aggregation_violation(request)
 
 
 def test_stages_evaluate_no_output_before_the_groups_are_checked(banks):
@@ -165,6 +165,8 @@ def test_counted_secret_subject_cannot_decide_what_is_evaluated(banks, column, i
     sql = f"WITH t AS (SELECT id, {column} FROM bank_02.accounts) SELECT count(DISTINCT id) FROM t"
     request = create_request(banks, sql)
     form_request = FormRequest(request, (), request.group_guard.tables, ())
-    assert find_form_defect(form_request) is None
-    defect = find_form_defect(replace(form_request, secret_subjects=(("accounts", "id"),)))
+    assert find_aggregation_violation(form_request) is None
+    defect = find_aggregation_violation(
+        replace(form_request, secret_subjects=(("accounts", "id"),))
+    )
     assert (defect is None) == is_safe

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from consentry.contracts.parameters import create_parameters
 from consentry.ir.plan import MIN_GROUP_SIZE_PARAMETER, FormRequest, GroupGuard
 from consentry.model.errors import InvalidContractError
-from consentry.planner.api import create_plan, find_form_defect
+from consentry.planner.api import create_plan, find_aggregation_violation
 from tests.support.planner.execution import Alliance, fetch_table
 
 SIZE_MIN = 10
@@ -60,7 +60,9 @@ def find_defect(banks, sql, **options):
     request = create_request(banks, sql, **options)
     guard = request.group_guard
     parameters = create_parameters(VALUES)
-    return find_form_defect(FormRequest(request, parameters, guard.tables, guard.uncounted_members))
+    return find_aggregation_violation(
+        FormRequest(request, parameters, guard.tables, guard.uncounted_members)
+    )
 
 
 def run_query(banks, sql, is_strict=True, **options):

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from consentry.contracts.parameters import create_parameters
 from consentry.ir.plan import MIN_GROUP_SIZE_PARAMETER, FormRequest, GroupGuard
-from consentry.planner.api import create_plan, find_form_defect
+from consentry.planner.api import create_plan, find_aggregation_violation
 from tests.support.planner.execution import fetch_table
 from tests.unit.planner.test_equivalence import QUERIES, VALUES
 
@@ -21,7 +21,7 @@ def assert_guarded_plan_runs(alliance, sql, seed):
     request = replace(request, group_guard=guard)
     plan = create_plan(request)
     alliance.assert_matches_pooled(plan, sql, values)
-    find_form_defect(
+    find_aggregation_violation(
         FormRequest(request, create_parameters(values), tables, guard.uncounted_members)
     )
     assert plan.queries[0].group_checks

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from consentry.contracts.parameters import create_parameters
 from consentry.ir.plan import MIN_GROUP_SIZE_PARAMETER, FormRequest, GroupGuard
 from consentry.model.errors import InvalidContractError
-from consentry.planner.api import create_plan, find_form_defect
+from consentry.planner.api import create_plan, find_aggregation_violation
 from tests.support.planner.disclosure_data import (
     LIMITS,
     PARAMETERS,
@@ -59,7 +59,9 @@ def find_approved_plan(banks, sql, omits_groups=False, save=()):
     request = replace(request, group_guard=GroupGuard(limited, interested, omits_groups))
     secrets = tuple(("accounts", name) for name in SECRET_COLUMNS)
     parameters = create_parameters(PARAMETERS)
-    if find_form_defect(FormRequest(request, parameters, limited, interested, (), secrets)):
+    if find_aggregation_violation(
+        FormRequest(request, parameters, limited, interested, (), secrets)
+    ):
         return None
     try:
         plan = create_plan(request)

@@ -19,8 +19,8 @@ PARTITIONED_ATTEMPT = (
 PARTITIONED_ATTEMPT_ID = "550a48ac3e265b499afa79bed0ea924157b357b65f1815b4677c070e3c53d11d"
 
 
-def create_output(*buckets, scheme_id="scheme", **execution_ids):
-    return SimpleNamespace(scheme_id=scheme_id, buckets=buckets, execution_ids=execution_ids)
+def create_output(*buckets, layout_id="layout", **execution_ids):
+    return SimpleNamespace(layout_id=layout_id, buckets=buckets, execution_ids=execution_ids)
 
 
 @pytest.mark.parametrize(
@@ -28,15 +28,15 @@ def create_output(*buckets, scheme_id="scheme", **execution_ids):
     [
         pytest.param(create_output(), "buckets=", id="missing"),
         pytest.param(create_output(1, 2), "buckets=", id="repeated"),
-        pytest.param(create_output(1, scheme_id="other"), "another run", id="other_run"),
+        pytest.param(create_output(1, layout_id="other"), "another run", id="other_run"),
         pytest.param(create_output(1, task="second"), "two executions", id="other_execution"),
     ],
 )
 def test_inputs_must_cover_each_bucket_once(output, message):
     first = create_output(2, 0, task="first")
-    verify_inputs("scheme", [([first, create_output(1, task="first")], range(3))])
+    verify_inputs("layout", [([first, create_output(1, task="first")], range(3))])
     with pytest.raises(UnavailableError, match=message):
-        verify_inputs("scheme", [([first, output], range(3))])
+        verify_inputs("layout", [([first, output], range(3))])
 
 
 def test_stored_attempt_of_a_partition_keeps_its_id():

@@ -171,7 +171,9 @@ class Decisions:
         member = self._resources.member
         evaluation = evaluate_contract(contract, member, policy)
         if evaluation.form_request is not None:
-            form_defect = await self._resources.engine.find_form_defect(evaluation.form_request)
+            form_defect = await self._resources.engine.find_aggregation_violation(
+                evaluation.form_request
+            )
             evaluation = evaluate_contract(contract, member, policy, form_defect)
         is_by_hash = evaluation.action == "approve" and any(
             isinstance(entry, Template) or "template_hash" in entry.when
@@ -203,7 +205,7 @@ class Decisions:
         # A revocation must find the contract for as long as an escrow may keep what it added.
         ends = (contract.expires_at + term.retention_seconds for term in proposal.retention)
         coverage_end = max([get_coverage_end(contract), *ends])
-        # The digest keeps a rival proposal from replacing the record of the chosen one.
+        # The digest keeps a competing proposal from replacing the record of the chosen one.
         coverage_prefix = get_sequence_key(f"coverage/{contract_id}/", number)
         index_records = [
             Record(

@@ -80,7 +80,7 @@ async def check_conditions(resources: Resources, contract: Contract, added: Cond
     tables = [schema.table for schema in contract.computation.tables]
     await resources.engine.check_preconditions(added.pre, tables)
     if added.post:
-        columns = None if contract.function else contract.plan.queries[0].columns
+        columns = None if contract.function else contract.flows.queries[0].columns
         await resources.engine.check_postconditions(added.post, columns)
 
 

@@ -75,7 +75,7 @@ def _find_column_problem(
     if table.columns == schema.columns:
         return None
     types = {column.name.lower(): column.type for column in table.columns}
-    read_names = list_read_columns(contract.plan, schema.owner, schema.table)
+    read_names = list_read_columns(contract.flows, schema.owner, schema.table)
     for column in schema.columns:
         # DuckDB's binder replaces a call on an untyped column with NULL, which hides the read.
         if column.name.lower() not in read_names and column.type != UNDETERMINED_TYPE:
@@ -89,7 +89,7 @@ def _find_column_problem(
 
 def has_changed_columns(member: str, contract: Contract, tables: Mapping[str, TableInfo]) -> bool:
     """Return whether `contract` was planned with a catalog of `member` that is outdated."""
-    digest = compute_schema_digest(contract.computation, contract.plan, member, tables.values())
+    digest = compute_schema_digest(contract.computation, contract.flows, member, tables.values())
     return not digest.startswith(contract.schema_digests.get(member, ""))
 
 
@@ -116,7 +116,7 @@ async def check_catalog_is_current(
     if _has_planned_types(member, contract, tables):
         with suppress(InvalidContractError):
             plan = await resources.engine.create_plan(replace(computation, tables=schemas))
-            if _summarize_plan(plan) == _summarize_plan(contract.plan) and not (
+            if _summarize_plan(plan) == _summarize_plan(contract.flows) and not (
                 any(map(partial(_has_moved_column, member, contract), computation.tables, schemas))
                 and await resources.engine.check_draft(computation, contract.parameters)
             ):
@@ -188,8 +188,8 @@ async def _find_omitted_column(
     except InvalidContractError:  # A name is ambiguous, so it now binds to a joined table
         pairs = ((table, c.name) for (_, table), columns in omitted.items() for c in columns)
         return next((".".join(pair) for pair in pairs if _has_unqualified_name(sql, pair[1])), None)
-    has_wider_star = _count_outputs(plan) > _count_outputs(contract.plan) and all(
-        usage in plan.column_usage for usage in contract.plan.column_usage
+    has_wider_star = _count_outputs(plan) > _count_outputs(contract.flows) and all(
+        usage in plan.column_usage for usage in contract.flows.column_usage
     )
     for usage in plan.column_usage:
         columns = omitted.get((usage.owner, usage.table), [])
@@ -201,7 +201,7 @@ async def _find_omitted_column(
 
 def _has_planned_types(member: str, contract: Contract, tables: Mapping[str, TableInfo]) -> bool:
     """Return whether each type that is read is the planned one, or was united into it."""
-    computation, plan = contract.computation, contract.plan
+    computation, plan = contract.computation, contract.flows
     digest = compute_schema_digest(computation, plan, member, tables.values())
     columns = {name: table.columns for name, table in tables.items()}
     return digest[_DIGEST_LENGTH:] == contract.schema_digests[member][_DIGEST_LENGTH:] or all(
@@ -217,7 +217,7 @@ def _has_moved_column(
         return False
     planned_names, names = ([c.name.lower() for c in item.columns] for item in (planned, current))
     names = [name for name in names if planned.owner or name in planned_names]
-    read_names = list_read_columns(contract.plan, planned.owner, planned.table)
+    read_names = list_read_columns(contract.flows, planned.owner, planned.table)
     pairs = zip_longest(planned_names, names)
     return any(planned_name != name and planned_name in read_names for planned_name, name in pairs)
 

@@ -64,8 +64,8 @@ _MEDIUM_IDLE_TIMEOUT_SECONDS = 10.0
 _MEDIUM_INPUT_FACTOR = 4  # Times the limit of a small job
 _PARALLEL_INPUT_BYTES_MIN = 1 << 20  # A job with less has one thread anyway
 _STAGE_IDLE_TIMEOUT_SECONDS = 3.0  # The memory of an idle worker counts as available
-_STRIPE_BYTES = 16 << 20
-_STRIPE_COUNT_MAX = 8
+_STEP_FILE_BYTES = 16 << 20
+_STEP_FILE_COUNT_MAX = 8
 _WORKER_BASE_BYTES = 256 << 20  # The interpreter, the libraries and the batches in transit
 
 
@@ -231,25 +231,27 @@ class JobRunner:
         is_compressed = are_remote([node.data_address for node in nodes])
         first_index = task.first_bucket * SHARE_COUNT_MAX
         # A node runs several tasks at once, so each writes with one thread.
-        stripe_count = self._choose_stripe_count(job) if task.stage.is_single else 1
+        step_file_count = self._choose_step_file_count(job) if task.stage.is_single else 1
         while True:
             shares = divisions.pop(0)
             try:
                 with open_object_files(self._config) as files:
                     writes = StepWrites(self._environment, files, job.step_target)
-                    steps = [writes.create_pieces(task.stage.steps, stripe_count) for _ in shares]
+                    steps = [
+                        writes.create_pieces(task.stage.steps, step_file_count) for _ in shares
+                    ]
                     job_request = _open_request(job, inputs, files)
                     request = TaskRequest(
                         job_request, task, shares, first_index, is_compressed, steps
                     )
-                    outputs, summaries = await self._call_task(job, request, writes.stripe_files)
+                    outputs, summaries = await self._call_task(job, request, writes.step_files)
                     return outputs, writes.describe_pieces(summaries)
             except MemoryLimitError:
                 if not divisions:
                     raise
 
     async def _call_task(
-        self, job: Job, request: TaskRequest, stripe_files: Sequence[io.FileIO]
+        self, job: Job, request: TaskRequest, step_files: Sequence[io.FileIO]
     ) -> tuple[dict[int, SegmentFile], list[StepSummaries]]:
         """With several threads, each of the request's shares runs in a worker of its own."""
         requests = [request]
@@ -266,7 +268,7 @@ class JobRunner:
             ]
 
         async def call_worker(item: TaskRequest, file: io.FileIO) -> _TaskReply:
-            async with self._acquire_worker(job, item.job.inputs, [file, *stripe_files]) as worker:
+            async with self._acquire_worker(job, item.job.inputs, [file, *step_files]) as worker:
                 return await worker.call(
                     "escrow.compute.stages:compute_task",
                     (item, file),
@@ -302,8 +304,8 @@ class JobRunner:
         result_id = self._environment.create_id()
         with open_object_files(self._config) as files, contextlib.ExitStack() as temporary_files:
             writes = StepWrites(self._environment, files, job.step_target)
-            stripes = writes.create_pieces(job.plan.steps, self._choose_stripe_count(job))
-            request = replace(_open_request(job, inputs, files), steps=stripes)
+            step_files = writes.create_pieces(job.plan.steps, self._choose_step_file_count(job))
+            request = replace(_open_request(job, inputs, files), steps=step_files)
             target = files.open_result(result_id, "x+")
             query_files = {
                 query.name: temporary_files.enter_context(
@@ -311,7 +313,7 @@ class JobRunner:
                 )
                 for query in (job.plan.queries if job.function else ())
             }
-            outputs = [*writes.stripe_files, target.file, *query_files.values()]
+            outputs = [*writes.step_files, target.file, *query_files.values()]
             async with self._acquire_worker(job, inputs, outputs, target.file) as worker:
                 if job.function is None:
                     result, steps = await worker.call(
@@ -329,9 +331,11 @@ class JobRunner:
             {name: piece for name, (piece,) in writes.describe_pieces([steps]).items()},
         )
 
-    def _choose_stripe_count(self, job: Job) -> int:
+    def _choose_step_file_count(self, job: Job) -> int:
         input_bytes = _count_input_bytes(job)
-        return min(1 + input_bytes // _STRIPE_BYTES, self._config.thread_count, _STRIPE_COUNT_MAX)
+        return min(
+            1 + input_bytes // _STEP_FILE_BYTES, self._config.thread_count, _STEP_FILE_COUNT_MAX
+        )
 
     async def _run_function_job(
         self,

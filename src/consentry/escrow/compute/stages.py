@@ -130,10 +130,10 @@ def _merge_buckets(batches: Batches, task: StageTask) -> tuple[int, Batches]:
     for batch in batches:
         buffered.append(batch)
         byte_count += batch.nbytes
-        if byte_count > min(task.piece_bytes * task.bucket_count // 2, _MERGED_BYTES_MAX):
+        if byte_count > min(task.block_bytes * task.bucket_count // 2, _MERGED_BYTES_MAX):
             return 0, chain(buffered, batches)
     level, count = 0, task.bucket_count
-    while count % 2 == 0 and byte_count <= task.piece_bytes * count // 2:
+    while count % 2 == 0 and byte_count <= task.block_bytes * count // 2:
         level, count = level + 1, count // 2
 
     def replace_buckets(batch: pyarrow.RecordBatch) -> pyarrow.RecordBatch:

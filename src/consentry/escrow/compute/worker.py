@@ -232,20 +232,26 @@ def save_steps(
     steps: Sequence[Step],
     targets: Mapping[str, list[ObjectFile]],
 ) -> StepSummaries:
-    """Write each of `steps` to its stripes, and add it to `session`."""
+    """Write each of `steps` to its step files, and add it to `session`."""
     summaries, expected_bytes = {}, _estimate_row_count(request) * _STEP_BYTES_PER_INPUT_ROW
     for step in steps:
-        stripes = targets[step.name]
+        step_files = targets[step.name]
         reader = session.open_reader(step.sql, step.columns, is_lossless=True)
-        summaries[step.name] = write_saved_step(reader, stripes, session.executor, expected_bytes)
-        session.add_source(step.name, open_saved_step([stripes], session.prefetcher), step.columns)
+        summaries[step.name] = write_saved_step(
+            reader, step_files, session.executor, expected_bytes
+        )
+        session.add_source(
+            step.name, open_saved_step([step_files], session.prefetcher), step.columns
+        )
     return summaries
 
 
 def _estimate_row_count(request: ComputeRequest) -> int:
     row_count = sum(segment.row_count for part in request.inputs for segment in part.data.segments)
-    for stripes in chain(*request.saved_steps.values()):
-        row_count += sum(stripe.byte_count for stripe in stripes) // _SAVED_STEP_BYTES_PER_ROW
+    for step_files in chain(*request.saved_steps.values()):
+        row_count += (
+            sum(step_file.byte_count for step_file in step_files) // _SAVED_STEP_BYTES_PER_ROW
+        )
     return row_count
 
 

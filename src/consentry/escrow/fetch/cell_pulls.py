@@ -24,7 +24,7 @@ from consentry.protocol.retaining import is_unexpired, list_usable_columns, sele
 from consentry.runtime.tasks import gather_or_cancel, wait_for_first
 from consentry.wire.retention import CellSet, RetentionTerm, find_derivation, has_derivation
 from consentry.wire.storage import Blob
-from consentry.workers.interface import CellLoad, LoadedCells, SetRead, StagedPart, StagedStream
+from consentry.workers.interface import CellLoad, LoadedCells, SetRead, SpooledInput, StagedStream
 
 # Sizes of the descriptors in one request. The first request of a run may be for a few rows.
 _FIRST_OFFER_BYTES_MAX = 128 << 10
@@ -49,7 +49,9 @@ class _Offer:
     terms: Mapping[str, RetentionTerm]  # By column
     sets: list[HeldSet]
     omitted_bytes: int  # Of the descriptors that exceed the request's limit
-    input_bytes: int  # The expected Arrow size of all stripes, or 0 if the owner has not stated it
+    input_bytes: (
+        int  # The expected Arrow size of all part ranges, or 0 if the owner has not stated it
+    )
 
     def list_cells(self) -> tuple[CellSet, ...]:
         return tuple(item.stored.cells for item in self.sets)
@@ -76,7 +78,9 @@ class CellPuller:
         ):
             # An estimate without parts says that the owner sends the rows afresh.
             offers = [
-                self._create_offer(item, offer_bytes) if is_first or item.stripe.part_ids else None
+                self._create_offer(item, offer_bytes)
+                if is_first or item.part_range.part_ids
+                else None
                 for item in inputs
             ]
             requests = [
@@ -108,7 +112,7 @@ class CellPuller:
         terms = select_column_terms(permit.retention, fragment, request.keys is not None)
         sets: list[HeldSet] = []
         object_ids: set[str] = set()
-        omitted_bytes, part_ids = 0, request.stripe.part_ids
+        omitted_bytes, part_ids = 0, request.part_range.part_ids
         # Concurrent runs store similar sets. Those of one part must not crowd out another's.
         part_bytes_max, part_bytes = byte_count_max // max(len(part_ids), 1), Counter[str]()
         for item in self._iter_sets(fragment, terms, part_ids) if terms else ():
@@ -127,7 +131,7 @@ class CellPuller:
                 sets.append(item)
                 object_ids.add(item.object_id)
         is_useful = terms and (sets or omitted_bytes or execution.entry.contract.retain_inputs)
-        input_bytes = request.stripe.size_class or 0
+        input_bytes = request.part_range.size_class or 0
         return _Offer(fragment, terms, sets, omitted_bytes, input_bytes) if is_useful else None
 
     def _iter_sets(
@@ -170,7 +174,7 @@ class CellPuller:
             )
         }
 
-    async def _load_cells(self, offer: _Offer | None, part: StagedPart) -> StagedPart | None:
+    async def _load_cells(self, offer: _Offer | None, part: SpooledInput) -> SpooledInput | None:
         """Return the rows of the owner's answer `part`, or None if they must be pulled again."""
         if offer is None or not part.has_cells:
             return part
@@ -188,7 +192,7 @@ class CellPuller:
             requester=format_requester(contract),
             run_bytes=offer.input_bytes,
         )
-        copies: list[tuple[list[int], StagedPart]] = []
+        copies: list[tuple[list[int], SpooledInput]] = []
         try:
             loaded = await workspace.load_cells(load)
             if loaded.reads:
@@ -211,7 +215,7 @@ class CellPuller:
         return loaded.part
 
     async def _fetch_copies(
-        self, offer: _Offer, reads: Sequence[SetRead], copies: list[tuple[list[int], StagedPart]]
+        self, offer: _Offer, reads: Sequence[SetRead], copies: list[tuple[list[int], SpooledInput]]
     ) -> None:
         """Have the other nodes select from their own sets, and add their answers to `copies`."""
         requester = format_requester(self._execution.entry.contract)

@@ -18,7 +18,7 @@ from consentry.escrow.fetch.part_ranges import (
     divide_requests,
     get_stream_count_max,
 )
-from consentry.escrow.fetch.stream_hedging import pull_from_replicas, pull_stripes
+from consentry.escrow.fetch.stream_hedging import pull_from_replicas, pull_part_ranges
 from consentry.escrow.store.retained_inputs import RetainedInputs
 from consentry.ir.plan import Fragment, LocalJoin
 from consentry.model.encoding import encode
@@ -26,7 +26,7 @@ from consentry.model.errors import DiskWriteError, SpoolWriteError, UnavailableE
 from consentry.model.identity import NodeId
 from consentry.runtime.tasks import gather_or_cancel, wait_for_first
 from consentry.transport.hedging import rank_from_node
-from consentry.workers.interface import InputEstimate, StagedInput, StagedPart, StagedStream
+from consentry.workers.interface import InputEstimate, SpooledInput, StagedInput, StagedStream
 
 _LARGE_STREAM_BYTES_MIN = 16 << 20
 _ESTIMATE_DELAY_SECONDS = 0.05  # For the other owners' estimates, which show a large run
@@ -93,18 +93,18 @@ class Stager:
         self._large_bytes = large_bytes
 
     async def run_staging(
-        self, execution: Execution, operation: Callable[["Staging"], Awaitable[None]]
+        self, execution: Execution, operation: Callable[["InputFetcher"], Awaitable[None]]
     ) -> list[StagedInput]:
         """Return what `operation` stages, by owner, or raise once an approver is unavailable."""
-        staging = Staging(
+        staging = InputFetcher(
             self._resources, self._key_sender, self._retained, execution, self._large_bytes
         )
         await wait_for_first([operation(staging), self._attempts.watch_approvers(execution.held)])
         return staging.list_inputs()
 
 
-class Staging:
-    """Asks one node of each owner, which sends either the rows or estimates and stripes."""
+class InputFetcher:
+    """Asks one node of each owner, which sends either the rows or estimates and part ranges."""
 
     def __init__(
         self,
@@ -126,7 +126,7 @@ class Staging:
         self._estimated_bytes = 0
         self._pending: list[OwnerEstimate] = []  # Estimated, and not pulled yet
         # By owner, then by fragment name, round and first part
-        self._parts: dict[str, dict[tuple[str, int, int], StagedPart]] = {
+        self._parts: dict[str, dict[tuple[str, int, int], SpooledInput]] = {
             owner: {} for owner in execution.entry.contract.owners
         }
 
@@ -184,7 +184,7 @@ class Staging:
         large = [rest for item in large if (rest := item.omit_inputs(omitted)).inputs]
         total_bytes = fragment_bytes.total()
         await gather_or_cancel(
-            self._pull_stripes(item, get_stream_count_max(item.byte_count, total_bytes))
+            self._pull_part_ranges(item, get_stream_count_max(item.byte_count, total_bytes))
             for item in large
         )
 
@@ -207,10 +207,10 @@ class Staging:
             if answer.byte_count > byte_count_max and await self._may_be_large():
                 self._pending.append(answer)
             else:
-                await self._pull_stripes(answer, self._count_nodes(owner))
+                await self._pull_part_ranges(answer, self._count_nodes(owner))
 
     async def _may_be_large(self) -> bool:
-        """If not, an owner's stripes need not wait until every other owner has sent its rows."""
+        """If not, an owner's part ranges need not wait for the rows of all other owners."""
         if self._estimated_bytes <= self._large_bytes // 2:
             await asyncio.sleep(_ESTIMATE_DELAY_SECONDS)
         return self._estimated_bytes > self._large_bytes // 2
@@ -225,10 +225,10 @@ class Staging:
                 fragment_bytes[request.fragment_name] += estimate.size_class
         return fragment_bytes
 
-    async def _pull_stripes(self, answer: OwnerEstimate, stream_count_max: int) -> None:
+    async def _pull_part_ranges(self, answer: OwnerEstimate, stream_count_max: int) -> None:
         streams = divide_requests(answer.inputs, answer.estimates, stream_count_max)
         is_large = answer.byte_count >= _LARGE_STREAM_BYTES_MIN * len(streams)
-        # Runs with few stripes must not all meet on the same replicas.
+        # Runs with few part ranges must not all meet on the same replicas.
         offset = self._resources.environment.random.randrange(self._count_nodes(answer.owner))
         pulls = [
             partial(self._pull_stream, answer.owner, inputs, None, offset + index, is_large)
@@ -237,7 +237,7 @@ class Staging:
         if answer.byte_count > self._large_bytes:  # Too long to start again
             await gather_or_cancel(pull() for pull in pulls)
         else:
-            await pull_stripes(pulls)
+            await pull_part_ranges(pulls)
 
     async def _pull_stream(
         self,
@@ -253,7 +253,7 @@ class Staging:
         pull = partial(self._pull_from_owner, owner, node_offset, is_large, lagging)
         stream = await puller.pull_stream(inputs, unannounced_bytes_max, pull)
         for item, part in zip(inputs, stream.parts, strict=False):
-            self._parts[owner][item.fragment_name, self._round_index, item.stripe.start] = part
+            self._parts[owner][item.fragment_name, self._round_index, item.part_range.start] = part
         return stream.estimates
 
     async def _pull_from_owner(
@@ -280,7 +280,7 @@ class Staging:
             else:
                 stream = await pull()
             if stream.estimates and unannounced_bytes_max is None:
-                raise UnavailableError(f"{node} sent an estimate instead of a stripe")
+                raise UnavailableError(f"{node} sent an estimate instead of a part range")
             check_estimates(stream.estimates, self._count_nodes(owner))
             return stream
 

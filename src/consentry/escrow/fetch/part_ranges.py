@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from consentry.consent.messages import InputRequest, Stripe
+from consentry.consent.messages import InputRequest, PartRange
 from consentry.model.encoding import compute_digest
 from consentry.model.errors import UnavailableError
 from consentry.workers.interface import InputEstimate
@@ -36,9 +36,9 @@ class OwnerEstimate:
 
 
 def check_estimates(estimates: Sequence[InputEstimate], node_count: int) -> None:
-    """Stripes cover a snapshot exactly once only if their starts increase."""
+    """Part ranges cover a snapshot exactly once only if their starts increase."""
     for estimate in estimates:
-        starts = (0, *estimate.stripe_starts)
+        starts = (0, *estimate.part_range_starts)
         is_increasing = all(first < second for first, second in itertools.pairwise(starts))
         is_bounded = len(starts) <= node_count and 0 < estimate.size_class <= _SIZE_CLASS_MAX
         are_distinct = len(set(estimate.part_ids)) == len(estimate.part_ids)
@@ -54,37 +54,37 @@ def get_stream_count_max(owner_bytes: int, total_bytes: int) -> int:
 def divide_requests(
     inputs: Sequence[InputRequest], estimates: Sequence[InputEstimate], stream_count_max: int
 ) -> list[list[InputRequest]]:
-    """Return the inputs of each stream. Together they have every stripe of `inputs` once."""
-    stripes = [list_stripes(item, stream_count_max) for item in estimates]
-    streams: list[list[InputRequest]] = [[] for _ in range(max(map(len, stripes)))]
+    """Return the inputs of each stream. Together they have every part range of `inputs` once."""
+    part_ranges = [list_part_ranges(item, stream_count_max) for item in estimates]
+    streams: list[list[InputRequest]] = [[] for _ in range(max(map(len, part_ranges)))]
     stream_cycle = itertools.cycle(streams)
-    for request, input_stripes in zip(inputs, stripes, strict=True):
-        for stripe in input_stripes:
-            next(stream_cycle).append(replace(request, stripe=stripe))
+    for request, input_part_ranges in zip(inputs, part_ranges, strict=True):
+        for part_range in input_part_ranges:
+            next(stream_cycle).append(replace(request, part_range=part_range))
     return streams
 
 
-def list_stripes(estimate: InputEstimate, count_max: int) -> list[Stripe]:
-    all_starts, size_class = (0, *estimate.stripe_starts), estimate.size_class
+def list_part_ranges(estimate: InputEstimate, count_max: int) -> list[PartRange]:
+    all_starts, size_class = (0, *estimate.part_range_starts), estimate.size_class
     count = min(len(all_starts), count_max)
     if part_ids := estimate.part_ids:
         count = min(count, len(part_ids))
         starts = [index * len(part_ids) // count for index in range(count + 1)]
         return [
-            Stripe(start, end, count, size_class, part_ids[start:end])
+            PartRange(start, end, count, size_class, part_ids[start:end])
             for start, end in itertools.pairwise(starts)
         ]
     chosen = [all_starts[index * len(all_starts) // count] for index in range(count)]
     ends = [*chosen[1:], None]
-    return [Stripe(*bounds, count, size_class) for bounds in zip(chosen, ends, strict=True)]
+    return [PartRange(*bounds, count, size_class) for bounds in zip(chosen, ends, strict=True)]
 
 
-def list_shares(estimate: InputEstimate, node_count: int) -> dict[int, Stripe]:
-    """Return the parts of `estimate` by the index of their home node, which never changes."""
+def list_shares(estimate: InputEstimate, node_count: int) -> dict[int, PartRange]:
+    """Return the parts of `estimate` by the index of their assigned node, which never changes."""
     shares = defaultdict(list)
     for part_id in estimate.part_ids:
         shares[int(compute_digest(part_id)[:8], 16) % node_count].append(part_id)
     return {
-        index: Stripe(0, None, len(shares), estimate.size_class, tuple(part_ids))
+        index: PartRange(0, None, len(shares), estimate.size_class, tuple(part_ids))
         for index, part_ids in shares.items()
     }

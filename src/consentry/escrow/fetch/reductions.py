@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
-from consentry.escrow.fetch.input_fetcher import EstimateObserver, Staging
+from consentry.escrow.fetch.input_fetcher import EstimateObserver, InputFetcher
 from consentry.escrow.fetch.join_keys import KeySet, collect_keys, list_key_flows
 from consentry.ir.plan import Fragment, KeyFlow, LocalJoin, Plan
 from consentry.protocol.key_checks import list_checked_joins
@@ -25,7 +25,7 @@ ObserverFactory = Callable[[bool], EstimateObserver]
 
 
 async def stage_plan(
-    staging: Staging, plan: Plan, get_observer: ObserverFactory, memory_bytes: int
+    staging: InputFetcher, plan: Plan, get_observer: ObserverFactory, memory_bytes: int
 ) -> None:
     """Stage every row of the fragments of `plan` that can affect its result."""
     execution = staging.execution
@@ -41,7 +41,7 @@ async def stage_plan(
 
 
 async def _stage_with_checks(
-    staging: Staging, plan: Plan, joins: Sequence[LocalJoin], memory_bytes: int
+    staging: InputFetcher, plan: Plan, joins: Sequence[LocalJoin], memory_bytes: int
 ) -> None:
     """Ask for only the matching rows of each target of `joins` whose check passes."""
     execution = staging.execution
@@ -67,7 +67,7 @@ async def _stage_with_checks(
 
 
 async def _stage_with_keys(
-    staging: Staging, plan: Plan, get_observer: ObserverFactory, memory_bytes: int
+    staging: InputFetcher, plan: Plan, get_observer: ObserverFactory, memory_bytes: int
 ) -> None:
     """Stage each target of a key flow once the fragments behind its keys are complete."""
     targets = {

@@ -18,10 +18,10 @@ _SPOOL_SILENCE_SECONDS = 1.5
 _LAG_SECONDS, _LAG_SHARE = 1.0, 0.1
 
 
-async def pull_stripes(pulls: Sequence[Callable[[asyncio.Event], Awaitable[object]]]) -> None:
+async def pull_part_ranges(pulls: Sequence[Callable[[asyncio.Event], Awaitable[object]]]) -> None:
     """Run `pulls` at once, and set their event when some lag behind the majority.
 
-    Stripes have equal work, so a late one waits at a replica that is slower or busier.
+    Part ranges have equal work, so a late one waits at a replica that is slower or busier.
     """
     loop, lagging, done_count = asyncio.get_running_loop(), asyncio.Event(), 0
     started_at = loop.time()
@@ -52,7 +52,7 @@ async def pull_from_replicas(
     checks and logs. Raises `UnavailableError` once all of `nodes` have failed or stalled.
 
     With `is_spooled`, the first of `nodes` has the rows ready, and any other would have to scan a
-    whole stripe. It is then always asked first, and a late ping does not count against it.
+    whole part range. It is then always asked first, and a late ping does not count against it.
     Once `lagging` is set, the second node starts even if the first makes progress.
     """
     transport, member = resources.transport, nodes[0].member

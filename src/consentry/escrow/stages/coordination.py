@@ -11,7 +11,7 @@ from consentry.consent.resources import Resources
 from consentry.escrow.attempts import Execution
 from consentry.escrow.messages import EXECUTION_TIMEOUT_SECONDS, ExecuteRun
 from consentry.escrow.stages.graph import TaskGraph
-from consentry.escrow.stages.layout import Scheme, list_final_inputs, list_saving_inputs
+from consentry.escrow.stages.layout import ExecutionLayout, list_final_inputs, list_saving_inputs
 from consentry.escrow.stages.messages import (
     DeleteOutputs,
     EndSession,
@@ -47,45 +47,45 @@ async def compute_stages(
     sessions: Sessions,
     execution: Execution,
     request: ExecuteRun,
-    scheme: Scheme,
+    layout: ExecutionLayout,
     staged_inputs: Sequence[StagedInput],
 ) -> tuple[list[StagedInput], dict[str, tuple[StepPiece, ...]]]:
     """Return the final job's inputs, in the workspace of `execution`, and the saved pieces."""
     node_indexes = {member: node.index for member, node in execution.held.approvers.items()}
-    run = replace(request, snapshots=scheme.snapshots, node_indexes=node_indexes, delegation=None)
+    run = replace(request, snapshots=layout.snapshots, node_indexes=node_indexes, delegation=None)
     nodes = sorted(resources.transport.rank_nodes(resources.member), key=lambda node: node.index)
-    # If this node worked for an earlier coordinating node, that session has its outputs.
-    has_lease = sessions.has_lease(scheme)
+    # If this node worked for an earlier local_session node, that session has its outputs.
+    has_lease = sessions.has_lease(layout)
 
     async def join_node(node: NodeId) -> JoinReply | None:
-        if node == home.location.node and not has_lease:
-            return JoinReply(home.location, ())
+        if node == local_session.location.node and not has_lease:
+            return JoinReply(local_session.location, ())
         if resources.transport.is_suspected(node) and resources.transport.are_unreachable([node]):
             return None
-        if node != home.location.node and resources.engine.is_path_stalled(node):
+        if node != local_session.location.node and resources.engine.is_path_stalled(node):
             return None
         try:
-            return await resources.transport.call(node, JoinRun(run, scheme), _JOIN_TIMEOUT_SECONDS)
+            return await resources.transport.call(node, JoinRun(run, layout), _JOIN_TIMEOUT_SECONDS)
         except UnavailableError:
             return None
 
-    async with sessions.open_session(execution, scheme, staged_inputs) as home:
+    async with sessions.open_session(execution, layout, staged_inputs) as local_session:
         replies = [reply for reply in await gather_or_cancel(map(join_node, nodes)) if reply]
-        coordinator = _Coordinator(resources, scheme, home, replies)
+        coordinator = _Coordinator(resources, layout, local_session, replies)
         outputs = await wait_for_first(
             [coordinator.collect_final_outputs(), sessions.watch_approvers(execution)]
         )
-        items = list_final_inputs(scheme.plan)
-        inputs = await home.collect_inputs(items, outputs[: len(items)], (), [])
-        return inputs, _collect_step_pieces(scheme, outputs[len(items) :])
+        items = list_final_inputs(layout.plan)
+        inputs = await local_session.collect_inputs(items, outputs[: len(items)], (), [])
+        return inputs, _collect_step_pieces(layout, outputs[len(items) :])
 
 
 def _collect_step_pieces(
-    scheme: Scheme, outputs: Sequence[Sequence[TaskOutput]]
+    layout: ExecutionLayout, outputs: Sequence[Sequence[TaskOutput]]
 ) -> dict[str, tuple[StepPiece, ...]]:
     """Return the pieces by `Step.name`, once `outputs` are proved to have each row once."""
-    expected = [scheme.list_producer_buckets(item, ()) for item in list_saving_inputs(scheme.plan)]
-    verify_inputs(scheme.compute_id(), zip(outputs, expected, strict=True))
+    expected = [layout.list_producer_buckets(item, ()) for item in list_saving_inputs(layout.plan)]
+    verify_inputs(layout.compute_id(), zip(outputs, expected, strict=True))
     return {
         name: tuple(piece for output in items for piece in output.step_pieces[name])
         for items in outputs
@@ -95,14 +95,20 @@ def _collect_step_pieces(
 
 class _Coordinator:
     def __init__(
-        self, resources: Resources, scheme: Scheme, home: Session, replies: Sequence[JoinReply]
+        self,
+        resources: Resources,
+        layout: ExecutionLayout,
+        local_session: Session,
+        replies: Sequence[JoinReply],
     ) -> None:
         self._resources = resources
-        self._scheme = scheme
-        self._home = home
+        self._layout = layout
+        self._local_session = local_session
         self._replies = replies
-        self._graph = TaskGraph(scheme, home.location, [reply.location for reply in replies])
-        self._final_names = {item.source_name for item in list_final_inputs(scheme.plan)}
+        self._graph = TaskGraph(
+            layout, local_session.location, [reply.location for reply in replies]
+        )
+        self._final_names = {item.source_name for item in list_final_inputs(layout.plan)}
         self._calls: dict[asyncio.Task[TaskOutput], tuple[Location, Task]] = {}
         self._watches: dict[Location, asyncio.Task[None]] = {}
 
@@ -128,7 +134,7 @@ class _Coordinator:
     def _adopt_sessions(self) -> None:
         tasks = self._resources.tasks
         for reply in self._replies:
-            if (location := reply.location) != self._home.location:
+            if (location := reply.location) != self._local_session.location:
                 self._watches[location] = tasks.start(self._renew_session(location))
             for output in reply.outputs:
                 if output.name not in self._final_names:
@@ -136,7 +142,10 @@ class _Coordinator:
                 else:
                     task = Task(output.name, output.buckets)
                     self._graph.start_task(task)
-                    self._calls[tasks.start(self._home.store.copy_output(output))] = location, task
+                    self._calls[tasks.start(self._local_session.store.copy_output(output))] = (
+                        location,
+                        task,
+                    )
             for task in reply.tasks:
                 self._graph.start_task(task)
                 self._calls[tasks.start(self._run_task(location, task))] = location, task
@@ -158,17 +167,17 @@ class _Coordinator:
         spent: defaultdict[Location, list[str]] = defaultdict(list)
         for output in self._graph.take_spent_outputs():
             spent[output.location].append(output.output_id)
-        for output_id in spent.pop(self._home.location, ()):
-            self._home.store.delete_output(output_id)
+        for output_id in spent.pop(self._local_session.location, ()):
+            self._local_session.store.delete_output(output_id)
         for location, output_ids in spent.items():
             request = DeleteOutputs(location.session_id, tuple(output_ids))
             self._resources.send_hint(location.node, request)
-        is_loading = any(not self._scheme.find_stage(task.name) for _, task in self._calls.values())
+        is_loading = any(not self._layout.find_stage(task.name) for _, task in self._calls.values())
         enter_phase("transfer" if is_loading else "compute")
 
     async def _run_task(self, location: Location, task: Task) -> TaskOutput:
-        if location == self._home.location:
-            return await self._home.run_task(task)
+        if location == self._local_session.location:
+            return await self._local_session.run_task(task)
         request = RunTask(location.session_id, task)
         reply = await self._resources.transport.call(
             location.node, request, EXECUTION_TIMEOUT_SECONDS
@@ -176,7 +185,7 @@ class _Coordinator:
         if reply.output is None:
             raise LostInputError(f"{location.node} cannot fetch an input", reply.lost_location)
         if task.name in self._final_names:  # From here on, the loss of its node costs nothing
-            return await self._home.store.copy_output(reply.output)
+            return await self._local_session.store.copy_output(reply.output)
         return reply.output
 
     def _accept_outcomes(self) -> None:
@@ -187,10 +196,10 @@ class _Coordinator:
                 output = call.result()
             except LostInputError as error:
                 # The run cannot do without this node, so it does without one that cannot reach it.
-                is_home = error.location == self._home.location
-                failures[location if is_home else error.location] = error
+                is_local = error.location == self._local_session.location
+                failures[location if is_local else error.location] = error
             except UnavailableError as error:
-                if location == self._home.location:
+                if location == self._local_session.location:
                     raise
                 failures[location] = error
             self._graph.end_task(task, output)
@@ -200,7 +209,7 @@ class _Coordinator:
                 self._remove_worker(failed_location, cause)
 
     def _remove_worker(self, location: Location, cause: BaseException | None) -> None:
-        extra = {"run_id": self._scheme.run_id}
+        extra = {"run_id": self._layout.run_id}
         _logger.warning("moving the tasks of %s: %s", location.node, cause, extra=extra)
         self._watches.pop(location).cancel()
         self._resources.send_hint(location.node, EndSession(location.session_id))

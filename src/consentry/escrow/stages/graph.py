@@ -13,12 +13,12 @@ from consentry.escrow.stages.grouping import group_buckets
 from consentry.escrow.stages.layout import (
     FIRST_SHARE,
     STAGED_ROWS,
-    Scheme,
+    ExecutionLayout,
     list_final_inputs,
     list_saving_inputs,
 )
-from consentry.escrow.stages.messages import Location, Piece, Task, TaskOutput
-from consentry.ir.stages import Stage, StageInput, find_piece_indexes, list_piece_buckets
+from consentry.escrow.stages.messages import Location, ShuffleBlock, Task, TaskOutput
+from consentry.ir.stages import Stage, StageInput, find_block_indexes, list_block_buckets
 from consentry.protocol.merging import has_conflict
 
 # For each stage and node. Few transfers at a time make the buckets arrive in order.
@@ -48,26 +48,30 @@ def omit_repeated_ids(inputs: Sequence[Sequence[TaskOutput]]) -> tuple[tuple[Tas
 
 
 class TaskGraph:
-    def __init__(self, scheme: Scheme, home: Location, workers: Sequence[Location]) -> None:
-        """`home` holds the staged rows, and runs each single task and the final job."""
-        self._scheme = scheme
-        self._home = home
+    def __init__(
+        self, layout: ExecutionLayout, coordinator: Location, workers: Sequence[Location]
+    ) -> None:
+        """`coordinator` holds the staged rows, and runs each single task and the final job."""
+        self._layout = layout
+        self._coordinator = coordinator
         self._workers = list(workers)
-        self._locations = [workers[bucket % len(workers)] for bucket in range(scheme.bucket_count)]
+        self._locations = [workers[bucket % len(workers)] for bucket in range(layout.bucket_count)]
         # Both by the name of a stage or fragment, and then by the bucket that a task consumes
         self._outputs: defaultdict[str, dict[int, TaskOutput]] = defaultdict(dict)
         self._running: defaultdict[str, set[int]] = defaultdict(set)
         self._execution_ids: dict[str, str] = {}
-        self._pieces: dict[str, dict[int, list[Piece]]] = {}  # By output id and `Piece.bucket`
+        self._blocks: dict[
+            str, dict[int, list[ShuffleBlock]]
+        ] = {}  # By output id and `ShuffleBlock.bucket`
         self._spent: list[TaskOutput] = []
-        self._final_inputs = list_final_inputs(scheme.plan) + list_saving_inputs(scheme.plan)
-        inputs = [item for stage in scheme.plan.stages for item in stage.inputs]
+        self._final_inputs = list_final_inputs(layout.plan) + list_saving_inputs(layout.plan)
+        inputs = [item for stage in layout.plan.stages for item in stage.inputs]
         reader_counts = Counter(item.source_name for item in (*inputs, *self._final_inputs))
         # To load a nondeterministic bucket again for one reader would repeat its other readers.
         self._transient_names = [
             name
-            for name in dict.fromkeys(source.fragment_name for source in scheme.sources)
-            if reader_counts[name] == 1 or scheme.is_deterministic(name)
+            for name in dict.fromkeys(source.fragment_name for source in layout.sources)
+            if reader_counts[name] == 1 or layout.is_deterministic(name)
         ]
 
     def get_final_inputs(self) -> list[tuple[TaskOutput, ...]] | None:
@@ -107,7 +111,7 @@ class TaskGraph:
     def add_output(self, output: TaskOutput) -> None:
         """Accept `output`, unless it repeats a bucket or derives from a replaced output."""
         outputs = self._outputs[output.name]
-        if output.location not in (self._home, *self._workers):
+        if output.location not in (self._coordinator, *self._workers):
             return
         if has_conflict(self._execution_ids, output.execution_ids) or not outputs.keys().isdisjoint(
             output.buckets
@@ -118,7 +122,7 @@ class TaskGraph:
 
     def remove_worker(self, location: Location) -> None:
         """Forget the outputs at `location`, and spread its buckets over the other workers."""
-        self._workers = [item for item in self._workers if item != location] or [self._home]
+        self._workers = [item for item in self._workers if item != location] or [self._coordinator]
         self._remove_outputs(lambda output: output.location == location)
         buckets = [bucket for bucket, item in enumerate(self._locations) if item == location]
         for index, bucket in enumerate(buckets):
@@ -138,11 +142,11 @@ class TaskGraph:
         """Return the task buckets whose output a consumer has yet to read."""
         needed: defaultdict[str, set[int]] = defaultdict(set)
         for item in self._final_inputs:
-            needed[item.source_name].update(self._scheme.list_producer_buckets(item, ()))
-        for stage in reversed(self._scheme.plan.stages):
+            needed[item.source_name].update(self._layout.list_producer_buckets(item, ()))
+        for stage in reversed(self._layout.plan.stages):
             missing = sorted(needed[stage.name] - self._outputs[stage.name].keys())
             for item in stage.inputs if missing else ():
-                needed[item.source_name].update(self._scheme.list_producer_buckets(item, missing))
+                needed[item.source_name].update(self._layout.list_producer_buckets(item, missing))
         return needed
 
     def _drop_spent_buckets(self, needed: dict[str, set[int]]) -> None:
@@ -153,23 +157,23 @@ class TaskGraph:
                 self._spent.append(outputs.pop(bucket))
 
     def _iter_assignments(self, needed: dict[str, set[int]]) -> Iterator[Assignment]:
-        for fragment in self._scheme.fragments:
+        for fragment in self._layout.fragments:
             for bucket in self._list_pending(fragment.name, needed):
                 if bucket == STAGED_ROWS:
-                    yield self._home, Task(fragment.name, (bucket,))
+                    yield self._coordinator, Task(fragment.name, (bucket,))
                 elif bucket <= FIRST_SHARE:
                     yield (
-                        self._find_share_home(FIRST_SHARE - bucket),
+                        self._find_assigned_node(FIRST_SHARE - bucket),
                         Task(fragment.name, (bucket,)),
                     )
-        for stage in self._scheme.plan.stages:
+        for stage in self._layout.plan.stages:
             if pending := self._list_pending(stage.name, needed):
                 yield from self._iter_loads(stage, pending, needed)
                 yield from self._iter_stage_tasks(stage, pending)
 
-    def _find_share_home(self, node_index: int) -> Location:
-        homes = (item for item in self._workers if item.node.index == node_index)
-        return next(homes, self._workers[node_index % len(self._workers)])
+    def _find_assigned_node(self, node_index: int) -> Location:
+        candidates = (item for item in self._workers if item.node.index == node_index)
+        return next(candidates, self._workers[node_index % len(self._workers)])
 
     def _list_pending(self, name: str, needed: dict[str, set[int]]) -> list[int]:
         return sorted(needed[name] - self._outputs[name].keys() - self._running[name])
@@ -180,9 +184,9 @@ class TaskGraph:
         """Yield the loads of the next buckets for which `stage` waits."""
         for item in stage.inputs:
             name = item.source_name
-            if self._scheme.find_stage(name) is not None:
+            if self._layout.find_stage(name) is not None:
                 continue
-            buckets = {b for b in self._scheme.list_producer_buckets(item, pending) if b >= 0}
+            buckets = {b for b in self._layout.list_producer_buckets(item, pending) if b >= 0}
             is_bounded = item.distribution != "broadcast"
             held = buckets | self._running[stage.name] if is_bounded else set()
             staged_counts = Counter(self._locations[b] for b in held & self._outputs[name].keys())
@@ -200,57 +204,59 @@ class TaskGraph:
                     yield location, Task(name, (bucket,), later_buckets=tuple(later))
 
     def _iter_stage_tasks(self, stage: Stage, pending: list[int]) -> Iterator[Assignment]:
-        scheme = self._scheme
+        layout = self._layout
         if not all(self._has_input(item, ()) for item in stage.inputs):  # Every task needs these
             return
         ready: dict[Location, list[int]] = defaultdict(list)
-        inputs = [item for item in stage.inputs if not scheme.is_exchanged(item)]
+        inputs = [item for item in stage.inputs if not layout.is_exchanged(item)]
         for bucket in pending:
             if all(self._has_input(item, (bucket,)) for item in inputs):
-                ready[self._home if stage.is_single else self._locations[bucket]].append(bucket)
-        may_group = not scheme.is_local(stage) and any(len(items) > 1 for items in ready.values())
+                ready[self._coordinator if stage.is_single else self._locations[bucket]].append(
+                    bucket
+                )
+        may_group = not layout.is_local(stage) and any(len(items) > 1 for items in ready.values())
         byte_counts = self._sum_bucket_bytes(stage) if may_group else Counter()
-        bytes_max = scheme.group_bytes if may_group else -1
+        bytes_max = layout.group_bytes if may_group else -1
         for location, buckets in ready.items():
-            for group in group_buckets(buckets, byte_counts, bytes_max, scheme.bucket_count):
+            for group in group_buckets(buckets, byte_counts, bytes_max, layout.bucket_count):
                 outputs = tuple(self._select_outputs(item, group) for item in stage.inputs)
                 yield location, Task(stage.name, tuple(group), omit_repeated_ids(outputs))
 
     def _sum_bucket_bytes(self, stage: Stage) -> Counter[int]:
-        piece_bytes: Counter[int] = Counter()
+        block_bytes: Counter[int] = Counter()
         for item in stage.inputs:
             outputs = {o.output_id: o for o in self._outputs[item.source_name].values()}
             for output in outputs.values() if item.distribution != "broadcast" else ():
-                for piece in output.pieces:
-                    piece_bytes[piece.bucket] += piece.byte_count
+                for block in output.blocks:
+                    block_bytes[block.bucket] += block.byte_count
         byte_counts: Counter[int] = Counter()
-        for index, byte_count in piece_bytes.items():
-            buckets = list_piece_buckets(index, self._scheme.bucket_count)
+        for index, byte_count in block_bytes.items():
+            buckets = list_block_buckets(index, self._layout.bucket_count)
             byte_counts.update(dict.fromkeys(buckets, byte_count // len(buckets)))
         for item in stage.inputs:
-            step = self._scheme.saved_steps.get(item.source_name)
+            step = self._layout.saved_steps.get(item.source_name)
             for saved in step.pieces if step and item.distribution != "broadcast" else ():
-                byte_counts[self._scheme.piece_buckets[saved.piece_id]] += saved.byte_count
+                byte_counts[self._layout.piece_buckets[saved.piece_id]] += saved.byte_count
         return byte_counts
 
     def _has_input(self, item: StageInput, buckets: Sequence[int]) -> bool:
         outputs = self._outputs[item.source_name]
-        return all(b in outputs for b in self._scheme.list_producer_buckets(item, buckets))
+        return all(b in outputs for b in self._layout.list_producer_buckets(item, buckets))
 
     def _select_outputs(self, item: StageInput, buckets: Sequence[int]) -> tuple[TaskOutput, ...]:
-        producers = self._scheme.list_producer_buckets(item, buckets)
+        producers = self._layout.list_producer_buckets(item, buckets)
         outputs = {o.output_id: o for o in (self._outputs[item.source_name][b] for b in producers)}
         if item.distribution == "broadcast":
             return tuple(outputs.values())
-        indexes = find_piece_indexes(buckets, self._scheme.bucket_count)
+        indexes = find_block_indexes(buckets, self._layout.bucket_count)
         return tuple(
-            replace(output, pieces=self._select_pieces(output, indexes))
+            replace(output, blocks=self._select_blocks(output, indexes))
             for output in outputs.values()
         )
 
-    def _select_pieces(self, output: TaskOutput, indexes: set[int]) -> tuple[Piece, ...]:
-        if (pieces := self._pieces.get(output.output_id)) is None:
-            pieces = self._pieces[output.output_id] = {}
-            for piece in output.pieces:
-                pieces.setdefault(piece.bucket, []).append(piece)
-        return tuple(piece for index in sorted(pieces.keys() & indexes) for piece in pieces[index])
+    def _select_blocks(self, output: TaskOutput, indexes: set[int]) -> tuple[ShuffleBlock, ...]:
+        if (blocks := self._blocks.get(output.output_id)) is None:
+            blocks = self._blocks[output.output_id] = {}
+            for block in output.blocks:
+                blocks.setdefault(block.bucket, []).append(block)
+        return tuple(block for index in sorted(blocks.keys() & indexes) for block in blocks[index])

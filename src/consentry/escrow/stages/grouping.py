@@ -7,9 +7,9 @@ from collections.abc import Iterator, Sequence
 def group_buckets(
     buckets: Sequence[int], byte_counts: Counter[int], bytes_max: int, bucket_count: int
 ) -> Iterator[Sequence[int]]:
-    """Yield groups of at most `bytes_max` or one bucket, which read few pieces twice.
+    """Yield groups of at most `bytes_max` or one bucket, which read few blocks twice.
 
-    A piece holds the buckets that are equal modulo `bucket_count` divided by a power of two.
+    A block holds the buckets that are equal modulo `bucket_count` divided by a power of two.
     """
     pending = [(buckets, bucket_count // (bucket_count & -bucket_count))]
     while pending:

@@ -8,15 +8,15 @@ from contextlib import suppress
 from msgspec import Struct
 from msgspec.structs import replace
 
-from consentry.consent.messages import BUCKET_COUNT_MAX, Stripe
+from consentry.consent.messages import BUCKET_COUNT_MAX, PartRange
 from consentry.consent.resources import Resources
 from consentry.escrow.admission import Admission
 from consentry.escrow.attempts import Execution
 from consentry.escrow.fetch.part_ranges import (
     OwnerEstimate,
     get_stream_count_max,
+    list_part_ranges,
     list_shares,
-    list_stripes,
 )
 from consentry.escrow.store.objects import SavedStep
 from consentry.escrow.store.saved_steps import Reuse
@@ -49,16 +49,16 @@ _SPREAD_STEPS_PER_LIMIT = 16
 
 
 class Source(Struct, frozen=True):
-    """A stripe of an owner's fragment. Each node pulls its own buckets of it, or one loads it."""
+    """An owner's part range. Each node pulls its own buckets of it, or one loads it."""
 
     fragment_name: str
     owner: str
-    stripe: Stripe
+    part_range: PartRange
     byte_count: int  # Estimated
-    node_index: int  # The replica that every node asks first, so that only it scans the stripe
+    node_index: int  # The replica that every node asks first, so that only it scans the part range
 
 
-class Scheme(Struct, frozen=True):
+class ExecutionLayout(Struct, frozen=True):
     """Everything that determines the output of a task."""
 
     contract_id: str
@@ -142,8 +142,8 @@ class Scheme(Struct, frozen=True):
         """Return whether the output stays in its task's bucket, so that a task has only one."""
         return stage.hash_sql is None and is_read_by_bucket(self.plan, stage.name)
 
-    def get_piece_bytes(self, stage: Stage, buckets: Sequence[int]) -> int:
-        """Return `StageTask.piece_bytes`, at which a consumer's task can take a piece's buckets."""
+    def get_block_bytes(self, stage: Stage, buckets: Sequence[int]) -> int:
+        """Return `StageTask.block_bytes`, at which a consumer's task can take a piece's buckets."""
         for consumer in self.plan.stages:
             names = [i.source_name for i in consumer.inputs if i.distribution != "broadcast"]
             has_groups = not self.is_local(consumer) and all(map(self.find_stage, names))
@@ -156,7 +156,7 @@ class Scheme(Struct, frozen=True):
             return stage.is_deterministic
         # Another scan may group the table's parts differently.
         fragment = self.get_fragment(name)
-        is_reduced = fragment.aggregates or fragment.unmeasured_sql
+        is_reduced = fragment.aggregates or fragment.deduplicated_sql
         # A share without a hash key is divided by the sizes of its segments.
         is_unhashed = name in self.shares and not self.get_layout(name).key_indexes
         return not (is_reduced or is_unhashed or name in self.plan.numbered_fragments)
@@ -189,7 +189,7 @@ def choose_bucket_count(
     return count
 
 
-async def create_scheme(
+async def create_layout(
     resources: Resources,
     execution: Execution,
     fragment_bytes: Mapping[str, int],
@@ -197,7 +197,7 @@ async def create_scheme(
     limit_bytes: int,
     admission: Admission,
     reuse: Reuse | None = None,
-) -> Scheme | None:
+) -> ExecutionLayout | None:
     """Return None if the run is one job. `estimates` are of the rows that are not staged yet."""
     step_bytes = sum(step.blob.byte_count for step in reuse.sources) if reuse else 0
     is_spread = reuse is not None and reuse.holder is None
@@ -252,16 +252,21 @@ async def create_scheme(
             # Other columns go to other replicas, and the same ones to those that have them cached.
             node_index = int(compute_digest((answer.owner, get_fragment(name).columns))[:8], 16)
             if estimate.part_ids:
-                for index, stripe in list_shares(estimate, node_count).items():
-                    node_index, share_bytes = (node_index + 1) % replica_count, size // stripe.count
-                    source = Source(name, answer.owner, stripe, share_bytes, node_index)
+                for index, part_range in list_shares(estimate, node_count).items():
+                    node_index, share_bytes = (
+                        (node_index + 1) % replica_count,
+                        size // part_range.count,
+                    )
+                    source = Source(name, answer.owner, part_range, share_bytes, node_index)
                     shares[name][index].append(source)
                 continue
-            stripes = list_stripes(estimate, get_stream_count_max(size, byte_count))
-            for stripe in stripes:
+            part_ranges = list_part_ranges(estimate, get_stream_count_max(size, byte_count))
+            for part_range in part_ranges:
                 node_index = (node_index + 1) % replica_count
-                sources.append(Source(name, answer.owner, stripe, size // len(stripes), node_index))
-    return Scheme(
+                sources.append(
+                    Source(name, answer.owner, part_range, size // len(part_ranges), node_index)
+                )
+    return ExecutionLayout(
         execution.entry.contract_id,
         run_id,
         execution.snapshots,
@@ -298,12 +303,12 @@ def _is_distributed(plan: StagePlan, fragment: Fragment) -> bool:
 
 
 def can_combine_scans(plan: StagePlan, fragment: Fragment) -> bool:
-    """Return whether some buckets may come from one scan of a stripe, and the rest from another.
+    """Return whether the buckets of a part range may come from different scans of it.
 
     Two scans may group the parts differently. They then keep other rows under a LIMIT, and
     represent a group by other combinations of its minimums, which a hash of all columns reads.
     """
-    sql = fragment.unmeasured_sql or ""
+    sql = fragment.deduplicated_sql or ""
     layout = next(item for item in plan.layouts if item.fragment_name == fragment.name)
     hashes_all_columns = layout.spreads_nulls or not layout.key_indexes
     return "LIMIT" not in sql and not (hashes_all_columns and sql.count("min(released.") > 1)

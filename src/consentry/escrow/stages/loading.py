@@ -8,13 +8,13 @@ from consentry.consent.resources import Resources
 from consentry.escrow.attempts import Execution
 from consentry.escrow.fetch.encrypted_requests import encrypt_request
 from consentry.escrow.fetch.input_fetcher import pull_from_owner
-from consentry.escrow.stages.layout import Scheme, Source
+from consentry.escrow.stages.layout import ExecutionLayout, Source
 from consentry.escrow.stages.messages import Task
 from consentry.model.encoding import encode
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
 from consentry.runtime.tasks import TaskSet, gather_or_cancel
-from consentry.workers.interface import StagedPart, StagedStream
+from consentry.workers.interface import SpooledInput, StagedStream
 
 # Of Arrow data. Each request costs the owner a ledger write, and its buckets arrive together.
 _REQUEST_BYTES = 16 << 20
@@ -24,21 +24,21 @@ _STREAM_COUNT_MAX = 40
 
 class BucketLoader:
     def __init__(
-        self, resources: Resources, execution: Execution, scheme: Scheme, tasks: TaskSet
+        self, resources: Resources, execution: Execution, layout: ExecutionLayout, tasks: TaskSet
     ) -> None:
         self._resources = resources
         self._execution = execution
-        self._scheme = scheme
+        self._layout = layout
         self._tasks = tasks
         self._permit_set = encode(execution.held.permit_set)
         # By source and bucket. None once a task has taken the bucket.
-        self._pulls: dict[tuple[Source, int], asyncio.Task[dict[int, StagedPart]] | None] = {}
+        self._pulls: dict[tuple[Source, int], asyncio.Task[dict[int, SpooledInput]] | None] = {}
         self._stream_slots = asyncio.Semaphore(_STREAM_COUNT_MAX)  # Granted in order of buckets
-        self._node_indexes = {source: source.node_index for source in scheme.sources}
+        self._node_indexes = {source: source.node_index for source in layout.sources}
 
-    async def load_bucket(self, task: Task) -> list[tuple[str, StagedPart]]:
+    async def load_bucket(self, task: Task) -> list[tuple[str, SpooledInput]]:
         """Return one verified part, with its owner, for each source of the task's fragment."""
-        sources = [item for item in self._scheme.sources if item.fragment_name == task.name]
+        sources = [item for item in self._layout.sources if item.fragment_name == task.name]
         (bucket,) = task.buckets
         # Each node starts with other sources, so that all owners start to scan at once.
         start = self._resources.environment.random.randrange(len(sources))
@@ -49,9 +49,9 @@ class BucketLoader:
 
     def _take_pull(
         self, source: Source, bucket: int, later_buckets: tuple[int, ...]
-    ) -> asyncio.Task[dict[int, StagedPart]]:
+    ) -> asyncio.Task[dict[int, SpooledInput]]:
         if (pull := self._pulls.get((source, bucket))) is None:
-            count = max(_REQUEST_BYTES * self._scheme.bucket_count // max(source.byte_count, 1), 1)
+            count = max(_REQUEST_BYTES * self._layout.bucket_count // max(source.byte_count, 1), 1)
             later = [item for item in later_buckets if (source, item) not in self._pulls]
             buckets = (bucket, *later[: count - 1])
             pull = self._tasks.start(self._pull_buckets(source, buckets))
@@ -61,13 +61,15 @@ class BucketLoader:
 
     async def _pull_buckets(
         self, source: Source, buckets: tuple[int, ...]
-    ) -> dict[int, StagedPart]:
-        scheme, transport = self._scheme, self._resources.transport
-        layout = scheme.get_layout(source.fragment_name)
+    ) -> dict[int, SpooledInput]:
+        layout, transport = self._layout, self._resources.transport
+        fragment_layout = layout.get_layout(source.fragment_name)
         request = ReleaseRequest(
             self._permit_set,
-            (InputRequest(source.fragment_name, source.stripe),),
-            buckets=BucketRequest(layout, scheme.bucket_count, buckets, scheme.plan.engine_version),
+            (InputRequest(source.fragment_name, source.part_range),),
+            buckets=BucketRequest(
+                fragment_layout, layout.bucket_count, buckets, layout.plan.engine_version
+            ),
         )
         # In the same order on every node, so that one other replica scans for a failed one.
         nodes = transport.rank_nodes(source.owner)

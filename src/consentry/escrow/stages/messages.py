@@ -6,12 +6,14 @@ from msgspec import Struct
 
 from consentry.consent.streams import StreamRequest
 from consentry.escrow.messages import ExecuteRun
-from consentry.escrow.stages.layout import Scheme
+from consentry.escrow.stages.layout import ExecutionLayout
 from consentry.model.identity import NodeId
 from consentry.transport.interface import Request
 from consentry.wire.saved_steps import StepPiece
 
-PieceId = tuple[str, int, str]  # The id of an output, and the bucket and owner of a `Piece`
+ShuffleBlockId = tuple[
+    str, int, str
+]  # The id of an output, and the bucket and owner of a `ShuffleBlock`
 
 
 class Location(Struct, frozen=True, array_like=True):
@@ -21,22 +23,22 @@ class Location(Struct, frozen=True, array_like=True):
     session_id: str
 
 
-class Piece(Struct, frozen=True, array_like=True):
-    """An output's rows of one bucket, or of several. There is no piece without rows."""
+class ShuffleBlock(Struct, frozen=True, array_like=True):
+    """An output's rows of one bucket, or of several. There is no block without rows."""
 
-    bucket: int  # See `list_piece_buckets`
+    bucket: int  # See `list_block_buckets`
     owner: str  # Of a fragment's rows, and otherwise empty
     byte_count: int
 
 
 class TaskOutput(Struct, frozen=True, array_like=True):
-    scheme_id: str
+    layout_id: str
     name: str  # Of the stage or fragment
     buckets: tuple[int, ...]  # Those that the task consumed
     execution_ids: dict[str, str]  # The `output_id` of each nondeterministic task behind it
     output_id: str
     location: Location
-    pieces: tuple[Piece, ...]
+    blocks: tuple[ShuffleBlock, ...]
     step_pieces: dict[str, tuple[StepPiece, ...]] = {}  # What the task saved, by `Step.name`
 
 
@@ -45,7 +47,7 @@ class Task(Struct, frozen=True):
 
     name: str
     buckets: tuple[int, ...]
-    # For each of the stage's inputs, with only the pieces that this task reads
+    # For each of the stage's inputs, with only the blocks that this task reads
     inputs: tuple[tuple[TaskOutput, ...], ...] = ()
     later_buckets: tuple[int, ...] = ()  # Of the fragment: those that this node loads next
 
@@ -62,7 +64,7 @@ class JoinRun(Request[JoinReply], frozen=True):
     tag = "JoinRun"
     is_internal: ClassVar[bool] = True
     run: ExecuteRun
-    scheme: Scheme
+    layout: ExecutionLayout
 
 
 class TaskReply(Struct, frozen=True):
@@ -96,8 +98,8 @@ class EndSession(Request[None], frozen=True):
     session_id: str
 
 
-class FetchPieces(StreamRequest, frozen=True, tag="FetchPieces"):
-    """On a data connection. The stream has one input for each group of pieces."""
+class FetchShuffleBlocks(StreamRequest, frozen=True, tag="FetchShuffleBlocks"):
+    """On a data connection. The stream has one input for each group of blocks."""
 
     session_id: str
-    groups: tuple[tuple[PieceId, ...], ...]
+    groups: tuple[tuple[ShuffleBlockId, ...], ...]

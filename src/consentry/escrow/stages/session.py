@@ -10,16 +10,21 @@ from consentry.consent.resources import Resources
 from consentry.escrow.admission import Admission, format_requester
 from consentry.escrow.attempts import Execution
 from consentry.escrow.stages.graph import format_task_key
-from consentry.escrow.stages.layout import FIRST_SHARE, STAGED_ROWS, Scheme, is_read_by_bucket
+from consentry.escrow.stages.layout import (
+    FIRST_SHARE,
+    STAGED_ROWS,
+    ExecutionLayout,
+    is_read_by_bucket,
+)
 from consentry.escrow.stages.loading import BucketLoader
 from consentry.escrow.stages.messages import Location, Task, TaskOutput
 from consentry.escrow.stages.shares import ShareLoader
-from consentry.escrow.stages.shuffle_blocks import PieceParts, PieceStore
+from consentry.escrow.stages.shuffle_blocks import ShuffleBlockParts, ShuffleBlockStore
 from consentry.escrow.store.objects import check_retention
 from consentry.escrow.store.retained_inputs import RetainedInputs
 from consentry.escrow.store.step_access import StepAccess
 from consentry.ir.plan import Plan
-from consentry.ir.stages import Stage, StageInput, format_fragment_hash, list_piece_buckets
+from consentry.ir.stages import Stage, StageInput, format_fragment_hash, list_block_buckets
 from consentry.model.errors import UnavailableError
 from consentry.model.sql import quote_identifier
 from consentry.protocol.merging import verify_inputs
@@ -32,8 +37,8 @@ from consentry.wire.saved_steps import StepPiece
 from consentry.workers.interface import (
     Job,
     Relation,
+    SpooledInput,
     StagedInput,
-    StagedPart,
     StageTask,
     StepInput,
     TaskResult,
@@ -42,7 +47,7 @@ from consentry.workers.interface import (
 
 _FETCHING_TASK_COUNT = 3  # So that one task computes while the inputs of the next arrive
 _ROW_POSITION_BITS = 37
-_TASK_BITS = 3  # Tell apart the tasks that output pieces of one bucket and owner
+_TASK_BITS = 3  # Tell apart the tasks that output blocks of one bucket and owner
 
 
 class Session:
@@ -52,29 +57,29 @@ class Session:
         admission: Admission,
         retained: RetainedInputs,
         execution: Execution,
-        scheme: Scheme,
+        layout: ExecutionLayout,
         location: Location,
         access: StepAccess,
         staged_inputs: Sequence[StagedInput] = (),
     ) -> None:
         """`staged_inputs` are the rows that the coordinating node has pulled whole."""
         self.location = location
-        self.priority = Priority(format_requester(execution.entry.contract), scheme.byte_count)
+        self.priority = Priority(format_requester(execution.entry.contract), layout.byte_count)
         self.running_tasks: dict[Hashable, Task] = {}  # Of stages, by the keys of `_computations`
         self._resources = resources
         self._admission = admission
         self._execution = execution
         self._access = access
-        self._scheme = scheme
-        self._scheme_id = scheme.compute_id()
+        self._layout = layout
+        self._layout_id = layout.compute_id()
         self._staged_inputs = staged_inputs
         self._tasks = TaskSet()
-        self._loader = BucketLoader(resources, execution, scheme, self._tasks)
-        self._share_loader = ShareLoader(resources, retained, execution, scheme)
+        self._loader = BucketLoader(resources, execution, layout, self._tasks)
+        self._share_loader = ShareLoader(resources, retained, execution, layout)
         self._fetch_slots = asyncio.Semaphore(_FETCHING_TASK_COUNT)
         self._computations = TaskIndex[TaskOutput](self._tasks)
         self._stage_outputs: dict[Hashable, TaskOutput] = {}
-        self.store = PieceStore(resources, location, execution.workspace, self._tasks)
+        self.store = ShuffleBlockStore(resources, location, execution.workspace, self._tasks)
 
     async def close(self) -> None:
         await self._tasks.stop()
@@ -104,38 +109,38 @@ class Session:
         items: Sequence[StageInput],
         outputs: Sequence[Sequence[TaskOutput]],
         buckets: Sequence[int],
-        copies: list[StagedPart],
+        copies: list[SpooledInput],
     ) -> list[StagedInput]:
         """Return the rows of `buckets`, once `outputs` are proved to have each of them once."""
-        expected = [self._scheme.list_producer_buckets(item, buckets) for item in items]
-        verify_inputs(self._scheme_id, zip(outputs, expected, strict=True))
-        pieces = await gather_or_cancel(
-            self.store.collect_pieces(item_outputs, item.distribution == "broadcast", copies)
+        expected = [self._layout.list_producer_buckets(item, buckets) for item in items]
+        verify_inputs(self._layout_id, zip(outputs, expected, strict=True))
+        blocks = await gather_or_cancel(
+            self.store.collect_blocks(item_outputs, item.distribution == "broadcast", copies)
             for item, item_outputs in zip(items, outputs, strict=True)
         )
         task_buckets = {item.output_id: item.buckets[0] for items in outputs for item in items}
         return [
             StagedInput(item.name, owner or self._resources.member, part, None if index else row_id)
-            for item, item_pieces in zip(items, pieces, strict=True)
-            for (output_id, bucket, owner), parts in item_pieces
+            for item, item_blocks in zip(items, blocks, strict=True)
+            for (output_id, bucket, owner), parts in item_blocks
             for row_id in [self._get_first_row_id(task_buckets[output_id], bucket, owner)]
             for index, part in enumerate(parts)
         ]
 
     def _get_first_row_id(self, task_bucket: int, bucket: int, owner: str) -> int:
-        """Each task of a fragment outputs at most one piece for each bucket and owner."""
+        """Each task of a fragment outputs at most one block for each bucket and owner."""
         if not owner:
             return 0
         owners = self._execution.entry.contract.owners
-        piece_index = (bucket * len(owners) + owners.index(owner)) << _TASK_BITS
-        return (piece_index + max(-task_bucket, 0)) << _ROW_POSITION_BITS
+        block_index = (bucket * len(owners) + owners.index(owner)) << _TASK_BITS
+        return (block_index + max(-task_bucket, 0)) << _ROW_POSITION_BITS
 
     async def _compute_output(
         self, task: Task, key: Hashable, execution_ids: dict[str, str]
     ) -> TaskOutput:
         step_pieces: dict[str, tuple[StepPiece, ...]] = {}
         with Stopwatch("compute").activate():  # One task's waits are not the run's phase
-            if (stage := self._scheme.find_stage(task.name)) is not None:
+            if (stage := self._layout.find_stage(task.name)) is not None:
                 self.running_tasks[key] = task
                 try:
                     parts, step_pieces = await self._compute_stage(stage, task)
@@ -148,10 +153,10 @@ class Session:
             else:
                 parts = await self._load_bucket(task)
         output_id = self._resources.environment.create_id()
-        if not self._scheme.is_deterministic(task.name):
+        if not self._layout.is_deterministic(task.name):
             execution_ids |= {format_task_key(task.name, item): output_id for item in task.buckets}
         output = TaskOutput(
-            self._scheme_id,
+            self._layout_id,
             task.name,
             task.buckets,
             execution_ids,
@@ -165,23 +170,23 @@ class Session:
             self._stage_outputs[key] = output
         return output
 
-    async def _load_bucket(self, task: Task) -> PieceParts:
+    async def _load_bucket(self, task: Task) -> ShuffleBlockParts:
         parts = defaultdict(list)
         for owner, part in await self._loader.load_bucket(task):
             parts[task.buckets[0], owner].append(part)
         return parts
 
-    async def _load_share(self, name: str, share_index: int) -> PieceParts:
+    async def _load_share(self, name: str, share_index: int) -> ShuffleBlockParts:
         """Also drop the rows that a fresh release would have omitted."""
-        fragment = self._scheme.get_fragment(name)
+        fragment = self._layout.get_fragment(name)
         if self._execution.conditions.allows_single_values:
-            fragment = replace(fragment, sql=fragment.unmeasured_sql or fragment.sql)
+            fragment = replace(fragment, sql=fragment.deduplicated_sql or fragment.sql)
         sql = format_remaining_sql(fragment)
         sql = f"WITH source AS (FROM {quote_identifier(name)}) SELECT * FROM ({sql})"
         task = await self._create_hash_task(name, sql)
         relations = (Relation(name, task.stage.columns),)
 
-        async def divide_rows(item: StagedInput) -> dict[int, StagedPart]:
+        async def divide_rows(item: StagedInput) -> dict[int, SpooledInput]:
             return (await self._run_stage(task, relations, [item])).parts
 
         return await self._share_loader.load_share(name, share_index, divide_rows)
@@ -195,26 +200,26 @@ class Session:
         computation = self._execution.entry.contract.computation
         all_keys = await self._resources.engine.find_hash_keys(computation)
         keys = next(item for item in all_keys if item.fragment_name == name)
-        hash_sql = format_fragment_hash(keys, self._scheme.get_layout(name))
-        fragment = replace(self._scheme.get_fragment(name), sql=sql)
+        hash_sql = format_fragment_hash(keys, self._layout.get_layout(name))
+        fragment = replace(self._layout.get_fragment(name), sql=sql)
         inputs = (StageInput(name, name, "split"),)
         stage = Stage(name, inputs, fragment.truncated_sql, fragment.columns, hash_sql)
-        return StageTask(stage, 0, self._scheme.bucket_count, self._scheme.plan.engine_version)
+        return StageTask(stage, 0, self._layout.bucket_count, self._layout.plan.engine_version)
 
     async def _compute_stage(
         self, stage: Stage, task: Task
-    ) -> tuple[PieceParts, dict[str, tuple[StepPiece, ...]]]:
-        copies: list[StagedPart] = []
+    ) -> tuple[ShuffleBlockParts, dict[str, tuple[StepPiece, ...]]]:
+        copies: list[SpooledInput] = []
         saved = {
             item.name: self._access.create_input(item.source_name, pieces)
             for item in stage.inputs
-            if (pieces := self._scheme.list_step_pieces(item, task.buckets))
+            if (pieces := self._layout.list_step_pieces(item, task.buckets))
         }
         try:
             async with self._fetch_slots:
                 inputs = await self.collect_inputs(stage.inputs, task.inputs, task.buckets, copies)
                 inputs += await self._access.stage_copies(saved)
-            relations = tuple(map(self._scheme.get_relation, stage.inputs))
+            relations = tuple(map(self._layout.get_relation, stage.inputs))
             result = await self._run_stage(
                 self._describe_task(stage, task), relations, inputs, saved
             )
@@ -223,29 +228,29 @@ class Session:
         return {(bucket, ""): [part] for bucket, part in result.parts.items()}, result.steps
 
     def _describe_task(self, stage: Stage, task: Task) -> StageTask:
-        scheme, input_buckets = self._scheme, {}
+        layout, input_buckets = self._layout, {}
         for item, outputs in zip(stage.inputs, task.inputs, strict=True):
-            indexes = {piece.bucket for output in outputs for piece in output.pieces}
-            buckets = {b for i in indexes for b in list_piece_buckets(i, scheme.bucket_count)}
+            indexes = {block.bucket for output in outputs for block in output.blocks}
+            buckets = {b for i in indexes for b in list_block_buckets(i, layout.bucket_count)}
             if item.distribution == "hash" and not buckets.issubset(task.buckets):
                 input_buckets[item.name] = task.buckets
         return StageTask(
             stage,
             task.buckets[0],
-            scheme.bucket_count,
-            scheme.plan.engine_version,
+            layout.bucket_count,
+            layout.plan.engine_version,
             input_buckets,
-            scheme.get_piece_bytes(stage, task.buckets),
-            scheme.is_local(stage) and not stage.is_single,
+            layout.get_block_bytes(stage, task.buckets),
+            layout.is_local(stage) and not stage.is_single,
         )
 
-    async def _divide_staged_rows(self, name: str) -> PieceParts:
+    async def _divide_staged_rows(self, name: str) -> ShuffleBlockParts:
         """Hash the rows as their owners would have, so that they need not be released again."""
         by_owner = defaultdict(list)
         for item in self._staged_inputs:
             if item.fragment_name == name and item.part.byte_count:
                 by_owner[item.owner].append(item)
-        if not is_read_by_bucket(self._scheme.plan, name):
+        if not is_read_by_bucket(self._layout.plan, name):
             return {(0, owner): [item.part for item in items] for owner, items in by_owner.items()}
         task = await self._create_hash_task(name, f"FROM {quote_identifier(name)}")
         relations = (Relation(name, task.stage.columns),)
@@ -265,22 +270,22 @@ class Session:
         inputs: Sequence[StagedInput],
         saved_steps: Mapping[str, StepInput] = {},
     ) -> TaskResult:
-        scheme, input_bytes = self._scheme, count_input_bytes(inputs, saved_steps)
-        reused_steps = scheme.plan.list_reused_steps(task.stage)
+        layout, input_bytes = self._layout, count_input_bytes(inputs, saved_steps)
+        reused_steps = layout.plan.list_reused_steps(task.stage)
         with self._admission.create_reservation(self.priority) as reservation:
             memory_bytes, thread_count = await reservation.reserve_slots(input_bytes)
-            check_retention(scheme.saved_steps.values(), self._resources.environment.get_time())
+            check_retention(layout.saved_steps.values(), self._resources.environment.get_time())
             job = Job(
                 plan=Plan((), (), (), (), tuple(s for s in reused_steps if s.name in saved_steps)),
                 parameters=self._execution.entry.contract.parameters,
                 function=None,
-                conditions=scheme.conditions,  # Only bound
+                conditions=layout.conditions,  # Only bound
                 inputs=tuple(inputs),
                 saved_steps=dict(saved_steps),
                 memory_bytes=memory_bytes,
                 requester=self.priority.requester,
                 relations=relations,
-                run_bytes=scheme.byte_count,
+                run_bytes=layout.byte_count,
                 step_target=self._access.create_target() if task.stage.steps else None,
                 thread_count_max=None if task.stage.is_single else thread_count,
             )

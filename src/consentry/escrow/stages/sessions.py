@@ -12,11 +12,11 @@ from consentry.consent.resources import Resources
 from consentry.escrow.admission import Admission, format_requester
 from consentry.escrow.attempts import AttemptRunner, Execution
 from consentry.escrow.cancellations import Cancellations
-from consentry.escrow.stages.layout import Scheme
+from consentry.escrow.stages.layout import ExecutionLayout
 from consentry.escrow.stages.messages import (
     DeleteOutputs,
     EndSession,
-    FetchPieces,
+    FetchShuffleBlocks,
     JoinReply,
     JoinRun,
     Location,
@@ -75,7 +75,7 @@ class Sessions:
         self._retained = retained
         self._pieces = pieces
         self._sessions: dict[str, Session] = {}  # By session id
-        self._leases: dict[str, _Lease] = {}  # By scheme id
+        self._leases: dict[str, _Lease] = {}  # By layout id
 
     def start(self) -> None:
         transport = self._resources.transport
@@ -84,10 +84,10 @@ class Sessions:
         transport.register(RenewSession, self._handle_renewal)
         transport.register(DeleteOutputs, self._handle_deletion)
         transport.register(EndSession, self._handle_end)
-        self._resources.streams.register(FetchPieces, self._handle_fetch)
+        self._resources.streams.register(FetchShuffleBlocks, self._handle_fetch)
 
-    def has_lease(self, scheme: Scheme) -> bool:
-        return scheme.compute_id() in self._leases
+    def has_lease(self, layout: ExecutionLayout) -> bool:
+        return layout.compute_id() in self._leases
 
     async def watch_approvers(self, execution: Execution) -> NoReturn:
         await self._attempts.watch_approvers(execution.held)
@@ -96,25 +96,25 @@ class Sessions:
     async def open_session(
         self,
         execution: Execution,
-        scheme: Scheme,
+        layout: ExecutionLayout,
         staged_inputs: Sequence[StagedInput] = (),
         location: Location | None = None,
     ) -> AsyncIterator[Session]:
         location = location or self._create_location()
-        access = StepAccess(self._pieces, execution, scheme.saved_steps)
+        access = StepAccess(self._pieces, execution, layout.saved_steps)
         session = Session(
             self._resources,
             self._admission,
             self._retained,
             execution,
-            scheme,
+            layout,
             location,
             access,
             staged_inputs,
         )
         self._sessions[location.session_id] = session
         try:
-            with self._pieces.protect_pieces(execution.entry, scheme.run_id):
+            with self._pieces.protect_pieces(execution.entry, layout.run_id):
                 yield session
         finally:
             del self._sessions[location.session_id]
@@ -124,11 +124,11 @@ class Sessions:
         return Location(self._resources.environment.node, self._resources.environment.create_id())
 
     def _handle_join(self, peer: Peer, request: JoinRun) -> JoinReply:
-        scheme_id = request.scheme.compute_id()
-        if (lease := self._leases.get(scheme_id)) is None:
-            lease = self._leases[scheme_id] = _Lease(self._create_location(), peer.node)
+        layout_id = request.layout.compute_id()
+        if (lease := self._leases.get(layout_id)) is None:
+            lease = self._leases[layout_id] = _Lease(self._create_location(), peer.node)
             lease.attempt = self._resources.tasks.start(self._run_attempt(request, lease))
-            lease.attempt.add_done_callback(lambda _: self._leases.pop(scheme_id))
+            lease.attempt.add_done_callback(lambda _: self._leases.pop(layout_id))
         lease.coordinator = peer.node
         lease.is_renewed.set()
         if (session := self._sessions.get(lease.location.session_id)) is None:
@@ -139,14 +139,14 @@ class Sessions:
     async def _run_attempt(self, request: JoinRun, lease: _Lease) -> None:
         run = request.run
         entry = self._contracts.verify_contract(run.contract, run.contract.member)
-        origins = list_origins(request.scheme.saved_steps.values())
+        origins = list_origins(request.layout.saved_steps.values())
 
         async def hold_session(execution: Execution) -> None:
-            if execution.conditions.min_group_size != request.scheme.conditions.min_group_size:
+            if execution.conditions.min_group_size != request.layout.conditions.min_group_size:
                 raise UnavailableError("a policy has changed min_group_size during the run")
             if not are_origins_permitted(origins, execution.held.permits):
                 raise StepUnavailableError("an approver has withdrawn an origin during the run")
-            async with self.open_session(execution, request.scheme, (), lease.location):
+            async with self.open_session(execution, request.layout, (), lease.location):
                 lease.is_open.set()
                 await wait_for_first([_wait_for_expiry(lease), self.watch_approvers(execution)])
 
@@ -191,10 +191,10 @@ class Sessions:
     def _handle_end(self, peer: Peer, request: EndSession) -> None:
         self._get_lease(peer, request.session_id).attempt.cancel()
 
-    async def _handle_fetch(self, stream: OutgoingStream, request: FetchPieces) -> None:
+    async def _handle_fetch(self, stream: OutgoingStream, request: FetchShuffleBlocks) -> None:
         check_exchange(self._resources.environment.node, stream.peer)
         session = self._get_session(request.session_id)
-        await session.store.send_pieces(stream, request.groups, session.priority)
+        await session.store.send_blocks(stream, request.groups, session.priority)
 
 
 async def _wait_for_expiry(lease: _Lease) -> None:

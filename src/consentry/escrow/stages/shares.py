@@ -1,6 +1,6 @@
 """Loads a node's share of a fragment whose cells the escrow retains, and divides it into buckets.
 
-A share is the parts that have this node as their *home*. Every run gives a part the same home, so
+A share is the parts that are assigned to this node. Every run assigns a part to the same node, so
 its cells are on that node's disk, and the owner neither reads nor hashes them again.
 """
 
@@ -15,51 +15,57 @@ from consentry.escrow.attempts import Execution
 from consentry.escrow.fetch.cell_pulls import CellPuller
 from consentry.escrow.fetch.encrypted_requests import encrypt_request
 from consentry.escrow.fetch.input_fetcher import pull_from_owner
-from consentry.escrow.stages.layout import Scheme, Source
-from consentry.escrow.stages.shuffle_blocks import PieceParts
+from consentry.escrow.stages.layout import ExecutionLayout, Source
+from consentry.escrow.stages.shuffle_blocks import ShuffleBlockParts
 from consentry.escrow.store.retained_inputs import RetainedInputs
 from consentry.model.encoding import encode
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
 from consentry.runtime.tasks import gather_or_cancel
-from consentry.workers.interface import StagedInput, StagedPart, StagedStream
+from consentry.workers.interface import SpooledInput, StagedInput, StagedStream
 
 # Hashes rows of a fragment, and returns them by bucket.
-RowDivider = Callable[[StagedInput], Awaitable[dict[int, StagedPart]]]
+RowDivider = Callable[[StagedInput], Awaitable[dict[int, SpooledInput]]]
 
 
 class ShareLoader:
     def __init__(
-        self, resources: Resources, retained: RetainedInputs, execution: Execution, scheme: Scheme
+        self,
+        resources: Resources,
+        retained: RetainedInputs,
+        execution: Execution,
+        layout: ExecutionLayout,
     ) -> None:
         self._resources = resources
         self._retained = retained
         self._execution = execution
-        self._scheme = scheme
+        self._layout = layout
 
-    async def load_share(self, name: str, share_index: int, divide_rows: RowDivider) -> PieceParts:
-        scheme, workspace = self._scheme, self._execution.workspace
-        shares, pieces = scheme.shares[name], defaultdict(list)
-        own_buckets = itertools.cycle(range(share_index, scheme.bucket_count, len(shares)))
+    async def load_share(
+        self, name: str, share_index: int, divide_rows: RowDivider
+    ) -> ShuffleBlockParts:
+        layout, workspace = self._layout, self._execution.workspace
+        shares, blocks = layout.shares[name], defaultdict(list)
+        own_buckets = itertools.cycle(range(share_index, layout.bucket_count, len(shares)))
 
-        async def add_rows(owner: str, part: StagedPart) -> None:
-            if not scheme.get_layout(
+        async def add_rows(owner: str, part: SpooledInput) -> None:
+            if not layout.get_layout(
                 name
             ).key_indexes:  # Any bucket will do, so the rows stay here.
-                pieces[next(own_buckets), owner].append(part)
+                blocks[next(own_buckets), owner].append(part)
                 return
             for bucket, rows in (await divide_rows(StagedInput(name, owner, part))).items():
-                pieces[bucket, owner].append(rows)
+                blocks[bucket, owner].append(rows)
             workspace.delete_parts([part])
 
         async def load_source(source: Source) -> None:
-            parts = workspace.divide_part(await self._pull_source(source), scheme.bucket_bytes)
+            parts = workspace.divide_part(await self._pull_source(source), layout.bucket_bytes)
             await gather_or_cancel(add_rows(source.owner, part) for part in parts)
 
         await gather_or_cancel(map(load_source, shares[share_index]))
-        return pieces
+        return blocks
 
-    async def _pull_source(self, source: Source) -> StagedPart:
+    async def _pull_source(self, source: Source) -> SpooledInput:
         resources, execution = self._resources, self._execution
         nodes = resources.transport.rank_nodes(source.owner)
         nodes = sorted(nodes, key=lambda node: (node.index - source.node_index) % len(nodes))
@@ -76,6 +82,6 @@ class ShareLoader:
 
             return await pull_from_owner(resources, nodes, pull_from_node)
 
-        request = InputRequest(source.fragment_name, source.stripe, is_repeatable=True)
+        request = InputRequest(source.fragment_name, source.part_range, is_repeatable=True)
         puller = CellPuller(resources, self._retained, execution, source.owner)
         return (await puller.pull_stream([request], None, pull_inputs)).parts[0]

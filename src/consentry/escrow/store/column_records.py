@@ -11,7 +11,7 @@ from msgspec import Struct
 from consentry.escrow.store.packing import DICTIONARY_TYPE, ArrowColumn, pack_column, unpack_column
 from consentry.workers.encryption import TAG_BYTES, ObjectReader, ObjectWriter
 
-_DICTIONARY_BYTES_MAX = 16 << 10  # It is kept in the stripe's index
+_DICTIONARY_BYTES_MAX = 16 << 10  # It is kept in the step file's index
 _WRITE_OPTIONS = pyarrow.ipc.IpcWriteOptions(use_threads=False)
 _READ_OPTIONS = pyarrow.ipc.IpcReadOptions(use_threads=False)
 

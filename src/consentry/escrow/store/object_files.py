@@ -5,7 +5,7 @@ import io
 import os
 from collections.abc import Iterator, Mapping
 
-from consentry.wire.saved_steps import DamagedStepError, StepPiece, format_stripe_name
+from consentry.wire.saved_steps import DamagedStepError, StepPiece, format_step_file_name
 from consentry.workers.config import EngineConfig
 from consentry.workers.encryption import derive_object_key
 from consentry.workers.interface import StepInput
@@ -29,26 +29,28 @@ class ObjectFiles:
         return ObjectFile(file, derive_object_key(self._config.storage_key, blob_id))
 
     def open_step(self, step: StepInput, copies: Mapping[str, io.FileIO]) -> list[list[ObjectFile]]:
-        """Return each piece's stripes. `copies` has those from other nodes, by name."""
+        """Return each piece's step files. `copies` has those from other nodes, by name."""
 
         def open_piece(piece: StepPiece) -> Iterator[ObjectFile]:
-            for name, size in zip(piece.list_stripe_names(), piece.stripe_bytes, strict=True):
+            for name, size in zip(piece.list_step_file_names(), piece.step_file_bytes, strict=True):
                 if (file := copies.get(name)) is None:
-                    file = self._files.enter_context(open_stripe_file(self._config, name, size))
-                yield ObjectFile(file, self._derive_stripe_key(step.key, name), size)
+                    file = self._files.enter_context(open_step_file(self._config, name, size))
+                yield ObjectFile(file, self._derive_step_file_key(step.key, name), size)
 
         return [list(open_piece(piece)) for piece in step.pieces]
 
-    def create_piece(self, step_key: bytes, piece_id: str, stripe_count: int) -> list[ObjectFile]:
-        directory, stripes = self._config.saved_step_directory, []
+    def create_piece(
+        self, step_key: bytes, piece_id: str, step_file_count: int
+    ) -> list[ObjectFile]:
+        directory, step_files = self._config.saved_step_directory, []
         (directory / piece_id).mkdir()
         self._rollback.callback(delete_step_piece, self._config, piece_id)
-        for name in (format_stripe_name(piece_id, index) for index in range(stripe_count)):
+        for name in (format_step_file_name(piece_id, index) for index in range(step_file_count)):
             file = self._files.enter_context(io.FileIO(directory / name, "x+"))
-            stripes.append(ObjectFile(file, self._derive_stripe_key(step_key, name)))
-        return stripes
+            step_files.append(ObjectFile(file, self._derive_step_file_key(step_key, name)))
+        return step_files
 
-    def _derive_stripe_key(self, step_key: bytes, name: str) -> bytes:
+    def _derive_step_file_key(self, step_key: bytes, name: str) -> bytes:
         return derive_object_key(self._config.storage_key, f"{name}/{step_key.hex()}")
 
 
@@ -60,14 +62,14 @@ def open_object_files(config: EngineConfig) -> Iterator[ObjectFiles]:
         rollback.pop_all()
 
 
-def open_stripe_file(config: EngineConfig, name: str, byte_count: int) -> io.FileIO:
+def open_step_file(config: EngineConfig, name: str, byte_count: int) -> io.FileIO:
     try:
         file = io.FileIO(config.saved_step_directory / name)
     except FileNotFoundError:
-        raise DamagedStepError(f"the stripe {name} is missing") from None
+        raise DamagedStepError(f"the step file {name} is missing") from None
     if os.fstat(file.fileno()).st_size != byte_count:
         file.close()
-        raise DamagedStepError(f"the stripe {name} does not have byte_count={byte_count}")
+        raise DamagedStepError(f"the step file {name} does not have byte_count={byte_count}")
     return file
 
 

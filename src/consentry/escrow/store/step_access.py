@@ -20,7 +20,7 @@ class StepAccess:
         self._pieces = pieces
         self._execution = execution
         self._sources = sources
-        self._copies: dict[str, StagedInput] = {}  # By stripe name. They end with the attempt
+        self._copies: dict[str, StagedInput] = {}  # By step file name. They end with the attempt
         self._pull_lock = asyncio.Lock()
 
     def create_target(self) -> StepTarget | None:
@@ -38,15 +38,15 @@ class StepAccess:
         return StepInput(key, source.pieces if pieces is None else tuple(pieces))
 
     async def stage_copies(self, inputs: Mapping[str, StepInput]) -> list[StagedInput]:
-        """Return a copy of each stripe of `inputs` that is on another node."""
+        """Return a copy of each step file of `inputs` that is on another node."""
         pieces = dict.fromkeys(piece for item in inputs.values() for piece in item.pieces)
         if not pieces:
             return []
         execution = self._execution
         async with self._pull_lock:
-            missing = [p for p in pieces if p.list_stripe_names()[0] not in self._copies]
+            missing = [p for p in pieces if p.list_step_file_names()[0] not in self._copies]
             requester = format_requester(execution.entry.contract)
             for copy in await self._pieces.stage_pieces(execution.workspace, missing, requester):
                 self._copies[copy.fragment_name] = copy
-        names = (name for piece in pieces for name in piece.list_stripe_names())
+        names = (name for piece in pieces for name in piece.list_step_file_names())
         return [self._copies[name] for name in names if name in self._copies]

@@ -1,7 +1,7 @@
 """The contents of a piece of a saved step.
 
-Groups of batches are assigned round-robin to one or more stripes, because the kernel serializes
-writes to one file. A stripe is an encrypted object with separate records for each column of each
+Groups of batches are assigned round-robin to one or more step files, because the kernel serializes
+writes to one file. A step file is an encrypted object with separate records for each column of each
 group, so that a reader decrypts only the columns that it uses. Then come an index and its size.
 """
 
@@ -43,13 +43,13 @@ class _GroupEntry(Struct, frozen=True, array_like=True):
     columns: list[ColumnEntry]
 
 
-class _StripeIndex(Struct, frozen=True, array_like=True):
+class _StepFileIndex(Struct, frozen=True, array_like=True):
     schema: bytes
-    stripe_count: int
+    step_file_count: int
     groups: list[_GroupEntry]
 
 
-class _StripeWriter:
+class _StepFileWriter:
     def __init__(self, target: ObjectFile) -> None:
         self._writer = ObjectWriter(target, has_checksum=False)
         self._groups: list[_GroupEntry] = []
@@ -59,8 +59,10 @@ class _StripeWriter:
         columns = [write_flat_column(self._writer, column) for column in table.columns]
         self._groups.append(_GroupEntry(table.num_rows, columns))
 
-    def finish(self, schema: pyarrow.Schema, stripe_count: int) -> ObjectSummary:
-        index = encode(_StripeIndex(schema.serialize().to_pybytes(), stripe_count, self._groups))
+    def finish(self, schema: pyarrow.Schema, step_file_count: int) -> ObjectSummary:
+        index = encode(
+            _StepFileIndex(schema.serialize().to_pybytes(), step_file_count, self._groups)
+        )
         self._writer.write_record(index)
         self._writer.write_record(_INDEX_SIZE.pack(len(index)), is_last=True)
         return self._writer.get_summary(sum(group.row_count for group in self._groups))
@@ -68,11 +70,11 @@ class _StripeWriter:
 
 def write_saved_step(
     reader: pyarrow.RecordBatchReader,
-    stripes: Sequence[ObjectFile],
+    step_files: Sequence[ObjectFile],
     executor: Executor,
     expected_bytes: int,
 ) -> list[ObjectSummary]:
-    writers = [_StripeWriter(stripe) for stripe in stripes]
+    writers = [_StepFileWriter(step_file) for step_file in step_files]
     batches = (piece for batch in reader for piece in split_batch(batch))
     groups = group_by_size(batches, pyarrow.RecordBatch.get_total_buffer_size, expected_bytes)
     pending: deque[Future[None]] = deque()
@@ -88,16 +90,16 @@ def write_saved_step(
 def open_saved_step(
     pieces: Sequence[Sequence[ObjectFile]], executor: Executor | None, share: slice = _ALL_GROUPS
 ) -> BatchSource:
-    """Return the groups `share` of the concatenated `pieces`, each a sequence of stripes."""
+    """Return the groups `share` of the concatenated `pieces`, each a sequence of step files."""
     groups: list[tuple[ObjectReader, _GroupEntry]] = []
-    for stripes in pieces:
+    for step_files in pieces:
         with _report_damage():
-            readers = [ObjectReader(stripe) for stripe in stripes]
+            readers = [ObjectReader(step_file) for step_file in step_files]
             indexes = [_read_index(reader) for reader in readers]
-        if {index.stripe_count for index in indexes} != {len(stripes)}:
-            raise DamagedStepError(f"the piece is incomplete: stripe_count={len(stripes)}")
-        for stripe_groups in zip_longest(*(index.groups for index in indexes)):
-            groups += [item for item in zip(readers, stripe_groups, strict=True) if item[1]]
+        if {index.step_file_count for index in indexes} != {len(step_files)}:
+            raise DamagedStepError(f"the piece is incomplete: step_file_count={len(step_files)}")
+        for step_file_groups in zip_longest(*(index.groups for index in indexes)):
+            groups += [item for item in zip(readers, step_file_groups, strict=True) if item[1]]
     groups = groups[share]
     fields, casts = [], []
     for index, field in enumerate(pyarrow.ipc.read_schema(pyarrow.py_buffer(indexes[0].schema))):
@@ -142,11 +144,11 @@ def _choose_output_type(
     return column_type, None
 
 
-def _read_index(reader: ObjectReader) -> _StripeIndex:
+def _read_index(reader: ObjectReader) -> _StepFileIndex:
     offset = reader.byte_count - _INDEX_SIZE.size - TAG_BYTES
     (index_size,) = _INDEX_SIZE.unpack(reader.read_record(offset, _INDEX_SIZE.size))
     index = reader.read_record(offset - index_size - TAG_BYTES, index_size)
-    return msgspec.msgpack.decode(index, type=_StripeIndex)
+    return msgspec.msgpack.decode(index, type=_StepFileIndex)
 
 
 def _load_columns(

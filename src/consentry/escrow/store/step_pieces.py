@@ -27,7 +27,7 @@ _SILENCE_SECONDS = 2.0  # A large run saturates the holder's link
 
 
 class FetchStepPieces(StreamRequest, frozen=True, tag="FetchStepPieces"):
-    """On a data connection. The stream has one input for each stripe, which stays encrypted."""
+    """On a data connection. The stream has one input for each step file, which stays encrypted."""
 
     pieces: tuple[StepPiece, ...]
     requester: str
@@ -89,7 +89,7 @@ class StepPieces:
     async def stage_pieces(
         self, workspace: Workspace, pieces: Iterable[StepPiece], requester: str
     ) -> list[StagedInput]:
-        """Return a copy of each stripe that is on another node. Raises `StepUnavailableError`."""
+        """Return a copy of each step file on another node. Raises `StepUnavailableError`."""
         by_node = self._group_by_node(dict.fromkeys(pieces))
         self._record_use(by_node.pop(self._resources.environment.node, ()))
         copies = await gather_or_cancel(
@@ -116,7 +116,7 @@ class StepPieces:
     async def _pull_pieces(
         self, workspace: Workspace, holder: NodeId, request: FetchStepPieces
     ) -> list[StagedInput]:
-        names = [name for piece in request.pieces for name in piece.list_stripe_names()]
+        names = [name for piece in request.pieces for name in piece.list_step_file_names()]
 
         async def pull_from_node(node: NodeId, stalled: asyncio.Event) -> StagedStream:
             return await workspace.pull(node, encode(request), len(names), True, stalled)

@@ -1,4 +1,4 @@
-"""The files of saved steps on an escrow node: a directory per piece, and a file per stripe."""
+"""The files of saved steps on an escrow node: a directory per piece, and a file per step file."""
 
 import asyncio
 import contextlib
@@ -8,7 +8,7 @@ from collections.abc import Sequence
 from functools import cached_property
 from typing import cast
 
-from consentry.escrow.store.object_files import delete_step_piece, open_stripe_file
+from consentry.escrow.store.object_files import delete_step_piece, open_step_file
 from consentry.owner.scan.outgoing import Stream
 from consentry.runtime.priority import Priority
 from consentry.wire.saved_steps import StepPiece
@@ -16,7 +16,7 @@ from consentry.workers.config import EngineConfig
 from consentry.workers.interface import OutgoingStream
 from consentry.workers.messages import Segment, SegmentFile
 
-_FORMAT_VERSION = 3  # Of the stripes, their keys and the ledger record
+_FORMAT_VERSION = 3  # Of the step files, their keys and the ledger record
 _SEGMENT_BYTES = 4 << 20  # A multiple of a segment's alignment, so the copy has no padding
 
 
@@ -41,9 +41,9 @@ class FileStepStore:
     ) -> None:
         with contextlib.ExitStack() as files:
             groups = [
-                [_divide_file(files.enter_context(open_stripe_file(self._config, *item)), item[1])]
+                [_divide_file(files.enter_context(open_step_file(self._config, *item)), item[1])]
                 for piece in pieces
-                for item in zip(piece.list_stripe_names(), piece.stripe_bytes, strict=True)
+                for item in zip(piece.list_step_file_names(), piece.step_file_bytes, strict=True)
             ]
             await cast("Stream", stream).send_files(groups, priority)
 

@@ -18,24 +18,26 @@ class StepWrites:
     def __init__(
         self, environment: Environment, files: ObjectFiles, target: StepTarget | None
     ) -> None:
-        self.stripe_files: list[io.FileIO] = []
+        self.step_files: list[io.FileIO] = []
         self._environment = environment
         self._files = files
         self._target = target
         self._piece_ids: defaultdict[str, list[str]] = defaultdict(list)  # By `Step.name`
 
     def create_pieces(
-        self, steps: Sequence[Step], stripe_count: int
+        self, steps: Sequence[Step], step_file_count: int
     ) -> dict[str, list[ObjectFile]]:
-        """Return the empty stripes of one more piece of each step."""
-        stripes = {}
+        """Return the empty step files of one more piece of each step."""
+        step_files = {}
         for step in steps:
             assert self._target is not None
             piece_id = f"{self._target.piece_prefix}-{self._environment.create_id()}"
             self._piece_ids[step.name].append(piece_id)
-            stripes[step.name] = self._files.create_piece(self._target.key, piece_id, stripe_count)
-            self.stripe_files += (stripe.file for stripe in stripes[step.name])
-        return stripes
+            step_files[step.name] = self._files.create_piece(
+                self._target.key, piece_id, step_file_count
+            )
+            self.step_files += (step_file.file for step_file in step_files[step.name])
+        return step_files
 
     def describe_pieces(self, summaries: Sequence[StepSummaries]) -> TaskPieces:
         """`summaries` has an item for each call of `create_pieces`."""
@@ -44,8 +46,8 @@ class StepWrites:
                 StepPiece(
                     piece_id,
                     self._environment.node.index,
-                    sum(stripe.row_count for stripe in item[name]),
-                    tuple(stripe.byte_count for stripe in item[name]),
+                    sum(step_file.row_count for step_file in item[name]),
+                    tuple(step_file.byte_count for step_file in item[name]),
                 )
                 for piece_id, item in zip(piece_ids, summaries, strict=True)
             )

@@ -37,10 +37,10 @@ from consentry.runtime.environment import Environment
 
 # A vote that has not been followed by its record for this long has lost its coordinator.
 ABANDONED_SECONDS = 3.0
-# A proposer that meets a rival leaves it the time of this many rounds, however slow the disks are.
-RIVAL_ROUND_COUNT = 5
-RIVAL_WAIT_SECONDS_MAX = 15.0
-_RIVAL_POLL_SECONDS = 0.02
+# A proposer waits this many rounds for a competing proposer, however slow the disks are.
+CONTENTION_ROUND_COUNT = 5
+CONTENTION_WAIT_SECONDS_MAX = 15.0
+_CONTENTION_POLL_SECONDS = 0.02
 
 
 def merge_registers(registers: Iterable[Register]) -> Register:
@@ -160,19 +160,23 @@ class Proposer:
                 raise create_unavailable_error(result)
             if isinstance(result, Rejection):
                 round_number = max(round_number, result.promised[0]) + 1
-                if chosen := await self._wait_for_rival(proposal.key, get_time() - started_at):
+                if chosen := await self._wait_for_competing_proposer(
+                    proposal.key, get_time() - started_at
+                ):
                     return chosen
             await backoff.sleep()
         raise UnavailableError(
             f"no value was chosen for key {own_proposal.key!r} in {ATTEMPT_COUNT_MAX} rounds"
         )
 
-    async def _wait_for_rival(self, key: str, round_seconds: float) -> Record | None:
-        """Return the chosen record, or None if the rival has not finished in time."""
+    async def _wait_for_competing_proposer(self, key: str, round_seconds: float) -> Record | None:
+        """Return the chosen record, or None if the competing proposer has not finished in time."""
         get_time = asyncio.get_running_loop().time
-        deadline = get_time() + min(RIVAL_ROUND_COUNT * round_seconds, RIVAL_WAIT_SECONDS_MAX)
+        deadline = get_time() + min(
+            CONTENTION_ROUND_COUNT * round_seconds, CONTENTION_WAIT_SECONDS_MAX
+        )
         while (record := self._store.get_record(key)) is None and get_time() < deadline:
-            await asyncio.sleep(min(round_seconds, _RIVAL_POLL_SECONDS))
+            await asyncio.sleep(min(round_seconds, _CONTENTION_POLL_SECONDS))
         return record
 
     async def _adopt_proposal(self, outcomes: list[Outcome], own_proposal: Record) -> Record:

@@ -69,7 +69,7 @@ class Recovery:
         )
         self._reports: dict[NodeId, _Report] = {}
         self._is_finished = False
-        self._has_news = asyncio.Event()
+        self._state_changed = asyncio.Event()
         self._wakeups = {client.node: asyncio.Event() for client in clients}
 
     def get_unreached_nodes(self) -> tuple[NodeId, ...]:
@@ -87,8 +87,8 @@ class Recovery:
         tasks = [asyncio.create_task(self._poll(client)) for client in self._clients]
         try:
             while not await self._try_finish():
-                await self._has_news.wait()
-                self._has_news.clear()
+                await self._state_changed.wait()
+                self._state_changed.clear()
         finally:
             self._is_finished = True
             self._store.listeners.remove(self._handle_record)
@@ -153,7 +153,7 @@ class Recovery:
 
     def _handle_record(self, record: Record, is_new_key: bool) -> None:
         if record.key.startswith((BOOT_PREFIX, WAIVER_PREFIX)):
-            self._has_news.set()
+            self._state_changed.set()
             for wakeup in self._wakeups.values():
                 wakeup.set()
 
@@ -176,7 +176,7 @@ class Recovery:
             return
         assert page.state is not None
         self._reports[client.node] = _Report(page.cursor.boot_id, page.state)
-        self._has_news.set()
+        self._state_changed.set()
 
     async def _try_finish(self) -> bool:
         store = self._store
@@ -196,7 +196,7 @@ class Recovery:
             await store.commits.resolve_when_synced()
             return True
         await asyncio.sleep(_RETRY_SECONDS_MAX)
-        self._has_news.set()
+        self._state_changed.set()
         return False
 
     def _start_history(self) -> None:

@@ -55,7 +55,7 @@ class Round:
         "_grace_timer",
         "_node_count",
         "_on_finish",
-        "_on_setback",
+        "_on_insufficient_replies",
         "_outcomes_by_hash",
         "_quorum_size",
         "_reply_count",
@@ -69,16 +69,16 @@ class Round:
         operation: Operation,
         node_count: int,
         quorum_size: int,
-        on_setback: Callable[["Round"], None],
+        on_insufficient_replies: Callable[["Round"], None],
         on_finish: Callable[["Round"], None],
     ) -> None:
-        """`on_setback` is called when the replicas asked so far may not suffice."""
+        """`on_insufficient_replies` is called when the replicas asked so far may not suffice."""
         self.operation = operation
         self.is_fast = isinstance(operation, Accept) and operation.ballot[0] == FAST_ROUND_NUMBER
         self._quorum_size = quorum_size
         self.future: asyncio.Future[RoundResult] = asyncio.get_running_loop().create_future()
         self._node_count = node_count
-        self._on_setback = on_setback
+        self._on_insufficient_replies = on_insufficient_replies
         self._on_finish = on_finish
         self._outcomes_by_hash: dict[int, list[Outcome]] = {}
         self._reply_count = 0
@@ -128,14 +128,14 @@ class Round:
         if self._reply_count == self._quorum_size and not self.future.done():
             loop = self.future.get_loop()
             self._grace_timer = loop.call_later(GRACE_SECONDS, self.finish, Failure.INCONCLUSIVE)
-            self._on_setback(self)
+            self._on_insufficient_replies(self)
 
     def add_failure(self) -> None:
         self._failure_count += 1
         if self._failure_count > self._node_count - self._quorum_size:
             self.finish(self._failure)
         elif not self.future.done():
-            self._on_setback(self)
+            self._on_insufficient_replies(self)
 
     def finish(self, result: RoundResult) -> None:
         if self._grace_timer is not None:

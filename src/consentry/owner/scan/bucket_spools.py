@@ -1,4 +1,4 @@
-"""Scans a stripe once, and keeps its hash buckets until the escrow's nodes have pulled them all."""
+"""Scans a part range once, and keeps its hash buckets until the escrow has pulled them all."""
 
 import asyncio
 import contextlib

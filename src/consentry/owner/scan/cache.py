@@ -50,7 +50,7 @@ def compute_task_key(task: ScanTask, is_compressed: bool) -> str | None:
         sql="",
         count_sql="",
         pruning_sql=None,
-        unmeasured_sql=None,
+        deduplicated_sql=None,
         row_filter=None,
         filter_terms=(),
         inferred_terms=(),
@@ -60,7 +60,7 @@ def compute_task_key(task: ScanTask, is_compressed: bool) -> str | None:
         fragment=fragment,
         parameters=(),
         requester="",
-        stripe_count=1,
+        part_range_count=1,
         expected_bytes=None,
         is_selective=False,
     )

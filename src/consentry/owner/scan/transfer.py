@@ -21,7 +21,7 @@ from consentry.workers.messages import MemoryLimitError, Segment, SegmentFile
 # One stream alone would leave it idle during slow start, and whenever its receiver is busy.
 LINK_CAPACITY = 12
 _BULK_LINK_WEIGHT = 3
-_BULK_BYTES_MIN = 192 << 20  # Of all of the owner's stripes
+_BULK_BYTES_MIN = 192 << 20  # Of all of the owner's part ranges
 # A byte of output also costs time on the link and at the escrow.
 _OUTPUT_RANK_FACTOR = 16
 _UNQUEUED_BYTES_MAX = 256 << 10  # Less than a round trip of the link's time
@@ -66,9 +66,9 @@ class Transfer:
         self._pending = deque(list_scan_tasks(scans))
         self._running: deque[tuple[_RunningTask, asyncio.Task[None]]] = deque()
         requester = scans[0].requester
-        # Stripes have similar sizes in any run, so the rank is that of all of the owner's stripes.
-        output_bytes = sum(task.output_bytes * task.scan.stripe_count for task in self._pending)
-        cost = sum(task.cost * task.scan.stripe_count for task in self._pending)
+        # Part ranges have similar sizes in any run, so the rank is that of the owner's whole input.
+        output_bytes = sum(task.output_bytes * task.scan.part_range_count for task in self._pending)
+        cost = sum(task.cost * task.scan.part_range_count for task in self._pending)
         self._scan_priority = Priority(requester, cost + _OUTPUT_RANK_FACTOR * output_bytes)
         writer.priority.size = output_bytes
         self._is_staged = scans[0].bucket_hash is not None
@@ -186,7 +186,7 @@ class Transfer:
         self._is_starved |= self._progress_time - previous_time > _STARVATION_SECONDS
         previous_bytes = running.output_bytes or running.task.output_bytes
         running.output_bytes += sum(segment.arrow_byte_count for segment in data.segments)
-        excess_bytes = (running.output_bytes - previous_bytes) * running.task.scan.stripe_count
+        excess_bytes = (running.output_bytes - previous_bytes) * running.task.scan.part_range_count
         self._writer.priority.size += excess_bytes
         self._scan_priority.size += (OUTPUT_COST_FACTOR + _OUTPUT_RANK_FACTOR) * excess_bytes
 

@@ -149,7 +149,7 @@ def _sort_targets(routes: dict[str, KeyRoute]) -> list[str]:
 def _iter_flows(plan: Plan, route: KeyRoute, format_scan: ScanFormatter) -> Iterator[KeyFlow]:
     target, trace = plan.get_fragment(route.target.fragment.name), route.trace
     # No keys are sent under a minimum group size.
-    sql, condition = target.unmeasured_sql or target.sql, route.target.format_condition()
+    sql, condition = target.deduplicated_sql or target.sql, route.target.format_condition()
     first_hop_sql = None
     if trace is None:
         (source,) = route.sources

@@ -90,7 +90,7 @@ def _create_check(match: Match, target: Fragment) -> KeyCheck:
         sql=sql,
         columns=tuple(Column(name, key_type) for name in names),
         source_columns=tuple(column.name for column in key.columns),
-        unmeasured_sql=None,
+        deduplicated_sql=None,
         is_unordered=True,
         time_units=(),
     )

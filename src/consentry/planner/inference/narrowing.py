@@ -40,7 +40,7 @@ def add_inferred_terms(plan: Plan, reads: FragmentReads, sources: Collection[str
     return replace(plan, fragments=tuple(fragments))
 
 
-def add_unmeasured_sql(
+def add_deduplicated_sql(
     plan: Plan, reads: FragmentReads, outputs: Mapping[Relation, Demand], sources: Collection[str]
 ) -> Plan:
     """`outputs` holds the columns of each query, without those that measure groups."""
@@ -58,7 +58,7 @@ def add_unmeasured_sql(
                 sql = _format_distinct(fragment, widest, expressions)
             elif len(scans) == 1 and widest in limits and fragment.name not in sources:
                 sql = _format_limit(fragment, widest, limits[widest])
-        return replace(fragment, unmeasured_sql=sql)
+        return replace(fragment, deduplicated_sql=sql)
 
     return replace(plan, fragments=tuple(map(narrow_fragment, plan.fragments)))
 

@@ -29,7 +29,7 @@ from consentry.planner.privacy.safe_forms import (
 )
 
 
-def find_form_defect(request: FormRequest) -> str | None:
+def find_aggregation_violation(request: FormRequest) -> str | None:
     """Return why the computation is not proved safe, or None if it is."""
     guard = request.request.group_guard
     try:

@@ -29,7 +29,7 @@ CHUNK_ROW_COUNT = 122_880  # Part of the stored format
 
 _CODEC = pyarrow.Codec("zstd", compression_level=3)
 _NONCE_BYTES = 12
-_PIECE_BYTES = 4 << 20
+_BLOCK_BYTES = 4 << 20
 
 EncodedValues = list[EncodedSegment]  # Of one column in one chunk
 ChunkValues = dict[int, EncodedValues]  # By the index of the chunk
@@ -121,7 +121,7 @@ def decrypt_values(key: bytes, chunk_index: int, ciphertext: bytes) -> EncodedVa
 
 def split_message(message: PartCells | dict[str, ChunkValues]) -> Iterator[EncodedSegment]:
     data = memoryview(msgspec.msgpack.encode(message))
-    offsets = range(0, len(data), _PIECE_BYTES)
+    offsets = range(0, len(data), _BLOCK_BYTES)
     for index, offset in enumerate(offsets):
-        piece = data[offset : offset + _PIECE_BYTES]
+        piece = data[offset : offset + _BLOCK_BYTES]
         yield Segment(1, len(piece), piece_count=len(offsets) - index), piece

@@ -26,7 +26,7 @@ from consentry.owner import fragments
 from consentry.transport.network import TlsTransport
 
 _FETCH_KINDS = {
-    "FetchPieces": "exchange",
+    "FetchShuffleBlocks": "exchange",
     "FetchStepPieces": "step_copy",
     "FetchCells": "cell_copy",
 }
@@ -66,7 +66,7 @@ def _report_fetches(log_event):
             sender=str(node),
             receiver=str(held.attempt.holder),
             request_bytes=len(request),
-            piece_bytes={piece.piece_id: piece.byte_count for piece in pieces},
+            block_bytes={piece.piece_id: piece.byte_count for piece in pieces},
         )
         stream = await pull(workspace, node, request, *arguments, **options)
         # A workspace that was closed meanwhile has no parts.

@@ -147,7 +147,7 @@ class Alliance(World):
     def __init__(self, seed, node_counts):
         super().__init__(seed, node_counts, AllianceMachine)
         random = self.random
-        # An owner stripes a table of several parts over its nodes.
+        # An owner part ranges a table of several parts over its nodes.
         self.storages = {name: MemberStorage(random.choice([1, 1, 3])) for name in node_counts}
         self.limits = EscrowLimits(8 << 30, random.choice([1, 4]), 1 << 30, 8 << 30)
         # Arrow sizes of each owner's tables

@@ -102,7 +102,7 @@ class Checker:
         if stream.has_released:
             return
         releasable = list_releasable_fragments(create_plan(contract.computation))
-        approved = [(item.table, item.source_columns) for item in contract.plan.fragments]
+        approved = [(item.table, item.source_columns) for item in contract.flows.fragments]
         is_covered = (
             owner in contract.owners
             and all(

@@ -215,10 +215,10 @@ class DishonestRequester:
             owner: {table: f"{table}.0" for table in tables}
             for owner, tables in self._snapshots.items()
         }
-        fragments = tuple(replace(item, source_columns=()) for item in contract.plan.fragments)
+        fragments = tuple(replace(item, source_columns=()) for item in contract.flows.fragments)
         altered = random.choice(
             [
-                replace(contract, plan=replace(contract.plan, fragments=fragments)),
+                replace(contract, flows=replace(contract.flows, fragments=fragments)),
                 replace(contract, approvers=contract.approvers[:-1]),
             ]
         )

@@ -20,7 +20,7 @@ from consentry.workers.interface import (
     JobOutput,
     JoinKeys,
     ScanEstimate,
-    StagedPart,
+    SpooledInput,
     StagedStream,
     TaskResult,
 )
@@ -70,7 +70,7 @@ class FakeWorkspace:
         self._parts[part_id] = rows
         slices = [piece for item in rows for piece in item.slices]
         byte_count = math.ceil(sum(_get_bytes(self._world, s) for s in slices))
-        return StagedPart(part_id, byte_count, any(isinstance(item, CellRows) for item in rows))
+        return SpooledInput(part_id, byte_count, any(isinstance(item, CellRows) for item in rows))
 
     async def load_cells(self, load):
         self._world.report_event("load", self.machine)
@@ -111,7 +111,7 @@ class FakeWorkspace:
             world.counts["filtered pieces"] += 1
         world.checker.observe_task(attempt, stage, inputs, self.machine)
         outputs, count = defaultdict(list), task.bucket_count
-        levels = range((count & -count).bit_length() if task.piece_bytes and stage.hash_sql else 1)
+        levels = range((count & -count).bit_length() if task.block_bytes and stage.hash_sql else 1)
         level = world.random.choice(levels)
         for item in stage.inputs:
             if item.distribution != "broadcast" or task.first_bucket == 0:
@@ -267,7 +267,7 @@ class FakeEngine:
     async def find_variable_binding(self, request, owners):
         return None
 
-    async def find_form_defect(self, request):
+    async def find_aggregation_violation(self, request):
         return None
 
     async def check_preconditions(self, expressions, tables):
@@ -281,7 +281,7 @@ class FakeEngine:
             raise InvalidContractError("the simulated planner accepts no postcondition")
 
     async def estimate_scan(self, scan):
-        """Each part takes so long to filter that it merits a stripe."""
+        """Each part takes so long to filter that it merits a part range."""
         await self._machine.world.sleep_in_worker()
         part_bytes = _get_bytes(self._machine.world, list_slices(scan)[0])
         return structs.replace(
@@ -303,7 +303,7 @@ class FakeEngine:
     def is_path_stalled(self, node):
         return False
 
-    def prestart_template(self):
+    def prestart_fork_server(self):
         return False
 
     def create_workspace(self):

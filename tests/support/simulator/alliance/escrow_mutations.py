@@ -6,18 +6,18 @@ Where two checks enforce the same rule, the entry removes both.
 from tests.support.simulator.alliance import flow_scenarios, scenarios
 from tests.support.simulator.mutation import Edit, Mutation
 
-_RELEASES = "consent.releases:ReleaseLog"
+_RELEASES = "consent.permits.releases:ReleaseLog"
 _RESULTS = "escrow.results:ResultSender"
 _RELEASING = "protocol.releasing"
 _VERIFY = f"{_RELEASING}:verify_release"
-_USABLE = "escrow.saved_steps:_Source.is_usable"
+_USABLE = "escrow.store.saved_steps:_Source.is_usable"
 _GRAPH = "escrow.stages.graph:TaskGraph"
 _MERGE = "protocol.merging:verify_inputs"
-_CHECKS = "escrow.reductions:_stage_with_checks"
+_CHECKS = "escrow.fetch.reductions:_stage_with_checks"
 _CHECK_RULES = "protocol.key_checks:list_checked_joins"
-_KEYS = "escrow.join_keys:KeySender._release_keys"
+_KEYS = "escrow.fetch.join_keys:KeySender._release_keys"
 _UNGUARDED_RELEASE = Edit(_VERIFY, "release.own_scopes", "()")
-_KEY_WITHOUT_SHARES = Edit("consent.step_keys:derive_step_key", "in names]", "in ()]")
+_KEY_WITHOUT_SHARES = Edit("consent.permits.step_keys:derive_step_key", "in names]", "in ()]")
 _UNVERIFIED_COVER = Edit(_MERGE, "buckets != sorted(expected_buckets)", "False")
 
 
@@ -86,29 +86,37 @@ MUTATIONS = {
         scenarios.duplicate_drivers_and_break_streams,
         broken_stream_skipped=[
             Edit(
-                "escrow.staging:pull_from_owner",
+                "escrow.fetch.input_fetcher:pull_from_owner",
                 "raise MemberUnavailableError(str(error), nodes[0].member) from cause",
                 "return StagedStream(())",
             )
         ],
     ),
     **group_mutations(
-        flow_scenarios.lose_owner_node_during_stripes,
-        last_stripe_omitted=[
-            Edit("escrow.stripes:divide_requests", "in input_stripes", "in input_stripes[:2]")
+        flow_scenarios.lose_owner_node_during_part_ranges,
+        last_part_range_omitted=[
+            Edit(
+                "escrow.fetch.part_ranges:divide_requests",
+                "in input_part_ranges",
+                "in input_part_ranges[:2]",
+            )
         ],
-        stripes_overlap=[
-            Edit("escrow.stripes:list_stripes", "Stripe(*bounds,", "Stripe(bounds[0], None,")
+        part_ranges_overlap=[
+            Edit(
+                "escrow.fetch.part_ranges:list_part_ranges",
+                "PartRange(*bounds,",
+                "PartRange(bounds[0], None,",
+            )
         ],
     ),
     **group_mutations(
         scenarios.reuse_with_one_difference,
         reuse_ignores_purpose=[
-            Edit("model.contract:ReuseTerms.admits", "contract.purpose in self.purposes and", "")
+            Edit("wire.contract:ReuseTerms.admits", "contract.purpose in self.purposes and", "")
         ],
         reuse_ignores_recipients=[
             Edit(
-                "model.contract:ReuseTerms.admits",
+                "wire.contract:ReuseTerms.admits",
                 "is_recipient(recipient, self.recipients)",
                 "True",
             )
@@ -128,11 +136,11 @@ MUTATIONS = {
         ],
         reuse_ignores_retention=[
             Edit(
-                "escrow.saved_steps:SavedSteps.find_reuse",
+                "escrow.store.saved_steps:SavedSteps.find_reuse",
                 "item.expires_at > now",
                 "True",
             ),
-            Edit("escrow.objects:check_retention", "step.expires_at <= now", "False"),
+            Edit("escrow.store.objects:check_retention", "step.expires_at <= now", "False"),
         ],
         reuse_ignores_snapshots=[Edit(_USABLE, "!= saved_id", "is None")],
     ),
@@ -148,7 +156,7 @@ MUTATIONS = {
         ],
         lineage_not_transitive=[
             Edit(
-                "escrow.saved_steps:SavedSteps.create_records",
+                "escrow.store.saved_steps:SavedSteps.create_records",
                 "reuse.origins if reuse else ()",
                 "()",
             ),
@@ -217,7 +225,11 @@ MUTATIONS = {
     **group_mutations(
         flow_scenarios.overlap_runs_with_stages,
         output_of_another_run_merged=[
-            Edit("escrow.stages.scheme:Scheme.compute_id", "digest(self)", "digest(self.plan)")
+            Edit(
+                "escrow.stages.layout:ExecutionLayout.compute_id",
+                "digest(self)",
+                "digest(self.plan)",
+            )
         ],
     ),
     **group_mutations(
@@ -231,7 +243,7 @@ MUTATIONS = {
         key_sender_not_fenced=[
             Edit(
                 "protocol.closing:Closing.set_contract",
-                "contract.plan.key_flows",
+                "contract.flows.key_flows",
                 "False",
             )
         ],
@@ -241,7 +253,11 @@ MUTATIONS = {
     **group_mutations(
         flow_scenarios.revoke_before_request_arrives,
         key_check_not_encrypted=[
-            Edit("escrow.staging:Staging._pull_from_owner", "self._follows_key_check", "False")
+            Edit(
+                "escrow.fetch.input_fetcher:InputFetcher._pull_from_owner",
+                "self._follows_key_check",
+                "False",
+            )
         ],
         bucket_count_not_encrypted=[
             Edit(
@@ -285,18 +301,22 @@ MUTATIONS = {
     **group_mutations(
         flow_scenarios.share_keys,
         keys_sent_without_log=[
-            Edit("escrow.staging:Staging._pull_from_owner", "if key_sets:", "if False:")
+            Edit(
+                "escrow.fetch.input_fetcher:InputFetcher._pull_from_owner",
+                "if key_sets:",
+                "if False:",
+            )
         ],
         keys_of_one_owner_only=[
             Edit(
-                "escrow.join_keys:collect_keys",
+                "escrow.fetch.join_keys:collect_keys",
                 "in names)",
                 "in names)[:1]",
             )
         ],
         keys_sent_under_min_group_size=[
             Edit(
-                "escrow.join_keys:list_key_flows",
+                "escrow.fetch.join_keys:list_key_flows",
                 "execution.conditions.allows_single_values",
                 "True",
             ),

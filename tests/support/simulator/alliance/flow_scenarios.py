@@ -1,4 +1,4 @@
-"""Scenarios for runs with stripes or stages, and for flows of join keys."""
+"""Scenarios for runs with part ranges or stages, and for flows of join keys."""
 
 import asyncio
 from contextlib import suppress
@@ -26,8 +26,8 @@ def _draw_draft(workload, **fields):
     return workload.create_draft(TABLES[: workload.random.randint(1, 2)], **fields)
 
 
-async def lose_owner_node_during_stripes(seed):
-    """The owner's other nodes send the stripe of the one that crashes."""
+async def lose_owner_node_during_part_ranges(seed):
+    """The owner's other nodes send the part range of the one that crashes."""
     async with start_workload(seed, OWNERS[:1]) as workload:
         world = workload.world
         world.storages[OWNERS[0]].part_count = 3

@@ -23,7 +23,7 @@ _VERIFY = "protocol.releasing:verify_release"
 _RENEW = "protocol.approving:renew_approval"
 _CLOSING = "protocol.closing:Closing"
 _END_DELIVERY = "escrow.results:ResultSender._handle_end"
-_CLOSER = "consent.closing:PermitCloser"
+_CLOSER = "consent.permits.closing:PermitCloser"
 _RETURN = "protocol.closing:get_return_evidence"
 _ANY_SIGNER = Edit(_RETURN, "delivery_end.member == attempt.holder.member", "True")
 
@@ -43,17 +43,21 @@ MUTATIONS = {
         scenarios.revoke_during_execution,
         acknowledged_without_closing=[
             Edit(
-                "consent.revocations:Revocations._acknowledge",
+                "consent.invalidation.revocations:Revocations._acknowledge",
                 "select_covered(resources, permits,",
                 "select_covered(resources, [],",
             )
         ],
         holder_answers_without_stopping=[
-            Edit("consent.attempts:Attempts._handle_stop", "for held in live:", "for held in ():")
+            Edit(
+                "consent.permits.attempts:Attempts._handle_stop",
+                "for held in live:",
+                "for held in ():",
+            )
         ],
         attempt_registered_after_permits=[
             Edit(
-                "consent.attempts:Attempts._handle_stop",
+                "consent.permits.attempts:Attempts._handle_stop",
                 "(held := self._attempts.get(key))",
                 "(held := self._attempts.get(key)) and len(held.grants) == len(held.approvers)",
             )
@@ -99,7 +103,7 @@ MUTATIONS = {
         permit_not_guarded=[Edit(_GUARD, "in get_guard_keys(item)]", "in ()]")],
         permit_ignores_policy_change=[
             Edit(
-                "consent.decisions:Decisions.get_approval",
+                "consent.approval.decisions:Decisions.get_approval",
                 "is_evaluated(decision, policy_version)",
                 "True",
             )
@@ -138,23 +142,31 @@ MUTATIONS = {
         scenarios.force_recovery_without_revocation,
         forced_recovery_keeps_approvals=[
             Edit("protocol.approving:get_guard_keys", "decision.void_number", "0"),
-            Edit("consent.hold:Hold.check_contract", "not self._is_named_by(contract)", "False"),
+            Edit(
+                "consent.rollback.hold:Hold.check_contract",
+                "not self._is_named_by(contract)",
+                "False",
+            ),
         ],
     ),
     **group_mutations(
         scenarios.review_and_repeat,
         silence_is_approval=[
             Edit(
-                "consent.decisions:Decisions.assess_contract",
+                "consent.approval.decisions:Decisions.assess_contract",
                 'action == "approve"',
                 'action != "reject"',
             ),
-            Edit("consent.approvals:Approvals._approve_run", 'action == "review"', 'action == ""'),
+            Edit(
+                "consent.approval.approvals:Approvals._approve_run",
+                'action == "review"',
+                'action == ""',
+            ),
         ],
         rejection_ignored=[
             Edit("protocol.approving:check_approved", "not decision.is_approved", "False"),
             Edit(
-                "consent.reviews:Reviews._check_rejection",
+                "consent.approval.reviews:Reviews._check_rejection",
                 "is_approved=False,",
                 "is_approved=False, escrows=entry.contract.escrows,",
             ),
@@ -167,7 +179,11 @@ MUTATIONS = {
             )
         ],
         run_limit_ignored=[
-            Edit("consent.approvals:Approvals._pin_run", "range(contract.max_runs)", "range(9)")
+            Edit(
+                "consent.approval.approvals:Approvals._pin_run",
+                "range(contract.max_runs)",
+                "range(9)",
+            )
         ],
     ),
     **group_mutations(
@@ -188,7 +204,7 @@ MUTATIONS = {
         ],
         snapshots_not_pinned=[
             Edit(
-                "consent.approvals:Approvals._approve_run",
+                "consent.approval.approvals:Approvals._approve_run",
                 "slot, pin, decision",
                 "slot, self._create_pin(entry.contract, request.run_id, tables), decision",
             )
@@ -217,7 +233,7 @@ MUTATIONS = {
         delegation.propose_run_without_requester,
         delegation_not_checked=[
             Edit(
-                "consent.approvals:Approvals._handle_attempt",
+                "consent.approval.approvals:Approvals._handle_attempt",
                 "self._check_delegation(request)",
                 "pass",
             )
@@ -227,7 +243,7 @@ MUTATIONS = {
         delegation.revoke_decision_that_a_read_misses,
         permit_guarded_by_unchosen_decision=[
             Edit(
-                "consent.permits:Permits.grant_permit",
+                "consent.permits.issuer:Permits.grant_permit",
                 "write.guarded != guarded",
                 "len(stored_keys)",
             ),
@@ -241,7 +257,7 @@ MUTATIONS = {
         permit_of_another_attempt=[Edit(_VERIFY, "permit.attempt_id != attempt_id", "False")],
         signature_not_verified=[
             Edit(
-                "model.signing:verify_signature",
+                "wire.signing:verify_signature",
                 "(_check_recent_signature if is_small else _check_signature)",
                 "slice",
             )

@@ -35,7 +35,11 @@ PURGE_SCENARIOS = (purge_during_execution,)
 MUTATIONS = group_mutations(
     purge_during_execution,
     purge_closes_no_permit=[
-        Edit("consent.purges:Purges.stop_executions", "self._may_read(permit, purged_ids)", "False")
+        Edit(
+            "consent.invalidation.purges:Purges.stop_executions",
+            "self._may_read(permit, purged_ids)",
+            "False",
+        )
     ],
     permit_not_guarded_by_purge=[
         Edit("protocol.issuing:guard_permit", "map(get_purge_key, snapshot_ids)", "[]")

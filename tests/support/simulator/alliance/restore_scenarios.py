@@ -317,11 +317,11 @@ RESTORE_SCENARIOS = (
     set_one_clock_wrong,
 )
 
-_HOLD = "consent.hold:Hold"
-_WITNESSES = "consent.witnesses:Witnesses"
-_OLDER = "consent.older_attempts:OlderAttempts"
+_HOLD = "consent.rollback.hold:Hold"
+_WITNESSES = "consent.rollback.witnesses:Witnesses"
+_OLDER = "consent.rollback.older_attempts:OlderAttempts"
 _CLOCK = "ledger.clock:MemberClock"
-_ACKNOWLEDGE = "consent.revocations:Revocations._acknowledge"
+_ACKNOWLEDGE = "consent.invalidation.revocations:Revocations._acknowledge"
 
 MUTATIONS = {
     **group_mutations(
@@ -405,7 +405,7 @@ MUTATIONS = {
     **group_mutations(
         fence_delivery_at_restored_escrow,
         forgotten_release_denied=[
-            Edit("consent.releases:ReleaseLog.fence_attempts", "may_have_forgotten or", "")
+            Edit("consent.permits.releases:ReleaseLog.fence_attempts", "may_have_forgotten or", "")
         ],
         forgotten_delivery_not_stopped=[Edit(f"{_OLDER}._handle_stop", "is_delivery or", "")],
     ),

@@ -345,7 +345,7 @@ RETENTION_SCENARIOS = [
 
 _RULES = "protocol.retaining"
 _TERMS = "policy.retention:iter_terms"
-_STORE = "escrow.retained_inputs:RetainedInputs"
+_STORE = "escrow.store.retained_inputs:RetainedInputs"
 
 MUTATIONS = {
     **group_mutations(
@@ -365,7 +365,9 @@ MUTATIONS = {
         ],
         share_not_awaited=[
             Edit(
-                "escrow.stages.scheme:Scheme.list_producer_buckets", "candidates[0]", "STAGED_ROWS"
+                "escrow.stages.layout:ExecutionLayout.list_producer_buckets",
+                "candidates[0]",
+                "STAGED_ROWS",
             )
         ],
     ),
@@ -394,7 +396,7 @@ MUTATIONS = {
         cells_retained_against_contract=[
             Edit("owner.cells:create_cell_release", "if contract.retain_inputs", "if True"),
             Edit(
-                "escrow.cell_pulls:CellPuller._create_offer",
+                "escrow.fetch.cell_pulls:CellPuller._create_offer",
                 "execution.entry.contract.retain_inputs",
                 "True",
             ),
@@ -442,7 +444,7 @@ MUTATIONS = {
         ],
         cells_of_ended_term_not_deleted=[
             Edit(
-                "consent.retained_inputs:RetentionTerms._sweep_escrow",
+                "consent.invalidation.retained_inputs:RetentionTerms._sweep_escrow",
                 "has_term_ended(term, state)",
                 "False",
             )

@@ -221,8 +221,8 @@ STEP_SCENARIOS = [
     exceed_quota,
 ]
 
-_DELETIONS = "escrow.step_deletions:StepDeletions"
-_SHARES = "consent.step_keys:create_key_shares"
+_DELETIONS = "escrow.store.step_deletions:StepDeletions"
+_SHARES = "consent.permits.step_keys:create_key_shares"
 _UNSWEPT = Edit(f"{_DELETIONS}._delete_unrecorded_pieces", "if piece_ids and", "if False and")
 
 MUTATIONS = {
@@ -234,7 +234,9 @@ MUTATIONS = {
         reuse_after_restart,
         share_sent_to_gateway=[Edit(_SHARES, 'attempt.kind != "execution"', "False")],
         task_reads_every_piece=[
-            Edit("escrow.stages.scheme:Scheme.list_step_pieces", "in buckets", "is not None")
+            Edit(
+                "escrow.stages.layout:ExecutionLayout.list_step_pieces", "in buckets", "is not None"
+            )
         ],
         piece_left_out_of_record=[
             Edit(
@@ -264,7 +266,9 @@ MUTATIONS = {
     **group_mutations(
         restore_whole_escrow,
         step_from_before_hold_kept=[
-            Edit("escrow.saved_steps:SavedSteps.is_readable", ">= resources.hold.epoch", ">= 0")
+            Edit(
+                "escrow.store.saved_steps:SavedSteps.is_readable", ">= resources.hold.epoch", ">= 0"
+            )
         ],
     ),
     **group_mutations(refuse_run_after_saving, pieces_of_refused_run_kept=[_UNSWEPT]),

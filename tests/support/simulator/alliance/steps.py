@@ -46,7 +46,7 @@ class FakeStepStore:
         """Return the ids of the pieces of `step`, which are here or among the job's inputs."""
         copied_names = {item.fragment_name for item in job.inputs}
         for piece in step.pieces:
-            if not copied_names.issuperset(piece.list_stripe_names()):
+            if not copied_names.issuperset(piece.list_step_file_names()):
                 self._check_intact(piece)
             if self._world.step_pieces[piece.piece_id].key != step.key:
                 raise DamagedStepError("the key does not open the piece")

@@ -42,7 +42,7 @@ class Stream:
             request = encode(decode(plaintext, tuple[ReleaseRequest, bytes])[0])
         self.request = request
         self.is_exchange = decode(request, dict)["type"] in (
-            "FetchPieces",
+            "FetchShuffleBlocks",
             "FetchCells",
             "FetchStepPieces",
         )

@@ -5,9 +5,9 @@ from tests.support.simulator.mutation import Edit, Mutation
 
 _APPEND = "ledger.replica:Replica._append"
 _ACCEPT = "ledger.replica:Replica._accept"
-_COMMITS = "ledger.group_commit:GroupCommit"
+_COMMITS = "ledger.storage.group_commit:GroupCommit"
 _LEDGER = "ledger.replicated:ReplicatedLedger"
-_RECOVERY = "ledger.recovery:Recovery"
+_RECOVERY = "ledger.replication.recovery:Recovery"
 
 _EDITS = {
     "guard_ignored": [Edit(_APPEND, "if operation.guard and", "if False and")],
@@ -19,7 +19,7 @@ _EDITS = {
         )
     ],
     "minority_quorum": [
-        Edit("ledger.quorum:Quorum.__init__", "_count // 2 + 1", "_count // 2 or 1")
+        Edit("ledger.replication.quorum:Quorum.__init__", "_count // 2 + 1", "_count // 2 or 1")
     ],
     "revoke_returns_local_records": [
         Edit(f"{_LEDGER}.revoke_all", "list(matches.values())", "self.list_open_local(groups[0])")
@@ -58,28 +58,32 @@ _EDITS = {
         Edit(f"{_COMMITS}._commit", "and log.checkpoint is None", "")
     ],
     "second_log_file_not_replayed": [
-        Edit("ledger.redo_log:RedoLog.__init__", "if self.offset and", "if False and")
+        Edit("ledger.storage.redo_log:RedoLog.__init__", "if self.offset and", "if False and")
     ],
     "no_write_back": [Edit(f"{_LEDGER}._write_back", "record.key in disputed_keys", "False")],
     "promise_ignored": [Edit(_ACCEPT, "ballot < register.promised", "False")],
     "second_fast_vote": [Edit(_ACCEPT, "is_second_vote or", "")],
     "fast_quorum_is_any_majority": [
         Edit(_ACCEPT, "or operation.generations[self.node_index] != self.generation", ""),
-        Edit("ledger.rounds:Round.__init__", "== FAST_ROUND_NUMBER", "< 0"),
+        Edit("ledger.replication.rounds:Round.__init__", "== FAST_ROUND_NUMBER", "< 0"),
     ],
     "accepted_value_ignored": [
         Edit(
-            "ledger.paxos:Proposer._run_classic_rounds",
+            "ledger.replication.paxos:Proposer._run_classic_rounds",
             "await self._adopt_proposal(result, own_proposal)",
             "own_proposal",
         )
     ],
     "dependencies_not_adopted": [
-        Edit("ledger.paxos:Proposer._adopt_proposal", "await self._append(dependencies)", "pass")
+        Edit(
+            "ledger.replication.paxos:Proposer._adopt_proposal",
+            "await self._append(dependencies)",
+            "pass",
+        )
     ],
     "ballot_reused": [
         Edit(
-            "ledger.paxos:Proposer._run_classic_rounds",
+            "ledger.replication.paxos:Proposer._run_classic_rounds",
             "self._environment.boot_id, next(self._counter)",
             "str(self._environment.node), 0",
         )
@@ -107,13 +111,13 @@ _EDITS = {
         Edit(f"{_RECOVERY}._try_finish", "store.store_register(key, merged)", "pass")
     ],
     "fast_ballot_ignores_generations": [
-        Edit("ledger.paxos:Proposer._start_fast_rounds", "sum(generations)", "0")
+        Edit("ledger.replication.paxos:Proposer._start_fast_rounds", "sum(generations)", "0")
     ],
     "fast_vote_for_old_generation": [
         Edit(_ACCEPT, "or operation.generations[self.node_index] != self.generation", "")
     ],
     "quorum_ignores_boot_hash": [
-        Edit("ledger.rounds:Round.add_reply", "setdefault(boot_hash,", "setdefault(0,")
+        Edit("ledger.replication.rounds:Round.add_reply", "setdefault(boot_hash,", "setdefault(0,")
     ],
     "recovery_ignores_boot_hash": [
         Edit(f"{_RECOVERY}._find_quorum", "setdefault(report.state.boot_hash,", "setdefault(0,")
@@ -124,7 +128,7 @@ _EDITS = {
     ],
     "cursor_ignores_rollback": [
         Edit(
-            "ledger.log:LogServer.list_log",
+            "ledger.replication.log:LogServer.list_log",
             "self._resolve_cursor(request.cursor)",
             "request.cursor.sequence",
         )
