@@ -32,7 +32,7 @@ _EXPORTS = {
     "client.notebook": ("Explanation", "RunStatus"),
     "client.profile": ("Profile",),
     "client.runs": ("AsyncRun",),
-    "model.contract": ("Conditions",),
+    "wire.contract": ("Conditions",),
     "model.errors": (
         "AuthenticationError",
         "ConflictError",

@@ -58,7 +58,7 @@ def create_contract(
             group_guard=group_guard,
         ),
         "parameters": parameters,
-        "plan": Flows(
+        "flows": Flows(
             fragments=(fragment,),
             queries=(QueryOutput("sql", (Column("total", "BIGINT"),)),),
             column_usage=tuple(

@@ -220,7 +220,7 @@ class WorkerEngine:
         result_type: Any,
         module: str = "planner.api",
     ) -> Any:
-        function = f"consentry.{module}:{name}"
+        function = f"{module}:{name}"
         call_planner = partial(self._planners.call, function, arguments, result_type)
         return await self._plans.get(encode((name, arguments)), call_planner)
 

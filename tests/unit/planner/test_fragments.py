@@ -197,7 +197,8 @@ def test_plan_does_not_depend_on_the_process(alliance):
         SELECT a.kind, sum(b.amount) FROM s a JOIN s b USING (src) GROUP BY ALL"""
     request = alliance.create_request(sql, save=["s"], subjects={"accounts": "ssn"})
     script = """import sys
-from consentry.model import encoding, plan
+from consentry.ir import plan
+from consentry.model import encoding
 from consentry.planner.api import create_plan
 request = encoding.decode(sys.stdin.buffer.read(), plan.PlanRequest)
 print(encoding.compute_digest(create_plan(request)))"""

@@ -87,7 +87,7 @@ def test_invalid_declaration_is_refused(fields, expected_message):
     [
         ({"reuse": ReuseTerms(60, ("p",), ("bank_01",))}, "reuse"),
         ({"conditions": Conditions(min_group_size=2)}, "min_group_size"),
-        ({"plan": replace(CONTRACT.flows, fragments=())}, "unknown fragment"),
+        ({"flows": replace(CONTRACT.flows, fragments=())}, "unknown fragment"),
         (
             {"computation": create_contract().computation},
             "requires computation.shared_join_keys",
