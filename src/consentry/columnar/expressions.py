@@ -1,6 +1,7 @@
 """Checks a user's SQL expression over one row. The node process must not import this module."""
 
 import json
+import re
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any, NamedTuple
@@ -12,6 +13,8 @@ from consentry.model.errors import InvalidRequestError
 
 _SELECT_PREFIX = "SELECT "
 _REFUSED_CLASSES = {"SUBQUERY": "a subquery", "WINDOW": "a window", "STAR": "* or COLUMNS"}
+_NUMBER_TYPE_PATTERN = re.compile(r"\w*INT|U?INTEGER|FLOAT|DOUBLE|DECIMAL\(.*\)")
+_DATE_FIELD_COUNT = 3  # Year, month and day
 
 
 class ColumnReference(NamedTuple):
@@ -104,6 +107,45 @@ def list_zone_conversions(
             ZoneConversion(zone, id(call) in result_ids, references, outer_zones.get(id(call)))
         )
     return conversions
+
+
+def has_counted_time(connection: duckdb.DuckDBPyConnection, relation: str, sql: str) -> bool:
+    """Return whether a zoneless time that a number counts from an epoch flows into the result.
+
+    A time that `timezone()` converts is excluded, and so is one built from calendar fields.
+    """
+
+    def get_type(node: dict[str, Any]) -> str:
+        operand = _bind_node(connection, relation, node)
+        return operand[1] if operand else ""
+
+    def ends_flow(node: dict[str, Any]) -> bool:
+        is_time = re.search("^$|TIMESTAMP|VARCHAR", get_type(node))
+        return not is_time or node.get("function_name", "").lower() == "timezone"
+
+    def is_input(node: dict[str, Any]) -> bool:
+        is_time = re.search("^$|TIME|DATE|INTERVAL", get_type(node))
+        return not is_time or node.get("class") == "COLUMN_REF"
+
+    def is_counted(time: dict[str, Any]) -> bool:
+        nodes = list(_iter_nodes(time, is_input))
+        nodes += map(_build_column_node, filter(None, list(map(_get_receiver_name, nodes))))
+        types = [
+            sql_type
+            for node in filter(is_input, nodes)
+            if any("column_names" in item or _get_receiver_name(item) for item in _iter_nodes(node))
+            and (sql_type := get_type(node))
+        ]
+        return 0 < len(types) < _DATE_FIELD_COUNT and all(
+            map(_NUMBER_TYPE_PATTERN.fullmatch, types)
+        )
+
+    return any(
+        re.fullmatch(r"TIMESTAMP(_\w+)?", get_type(node))
+        and not ends_flow(node)
+        and is_counted(node)
+        for node in _iter_nodes(_parse_selection(connection, sql), ends_flow)
+    )
 
 
 def list_text_operands(

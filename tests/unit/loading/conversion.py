@@ -11,6 +11,11 @@ from consentry.ir.plan import Column
 from consentry.wire.storage import TableInfo
 
 
+def create_column(*values):
+    """Return a CSV file that has `values` in the column `v`."""
+    return "".join(f"{key};{value}\n" for key, value in [("key", "v"), *enumerate(values)]).encode()
+
+
 def convert(
     data,
     *,

@@ -3,7 +3,7 @@ import pytest
 
 from consentry.client.loading import csv_source
 from consentry.model.errors import ConflictError, InvalidRequestError
-from tests.unit.loading.conversion import convert
+from tests.unit.loading.conversion import convert, create_column
 
 PLAIN = b"account_id,amount,booked_on\n007,1234.50,2026-01-13\n120,-0.10,2026-02-01\n"
 EXPECTED = {
@@ -38,10 +38,6 @@ EXPORTS = {
 
 def quote_field(text):
     return '"' + text.replace('"', '""') + '"'
-
-
-def create_column(*values):
-    return "".join(f"{key};{value}\n" for key, value in [("key", "v"), *enumerate(values)]).encode()
 
 
 @pytest.mark.parametrize("name", EXPORTS)

@@ -58,17 +58,40 @@ def test_invalid_expression_or_value_is_explained(expression, options, expected_
         convert(EXPORT, derive={"x": expression}, columns=["x"], **options)
 
 
-LACKS_ZONE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="read as a local time")
+EPOCH_TIMES = b"ms,day,digits\n1768478400000,2026-01-15,202601151300\n"
 
 
 @pytest.mark.parametrize(
     "expression",
     [
         "timezone('UTC', epoch_ms(ms))",
-        pytest.param("epoch_ms(ms)", marks=LACKS_ZONE),
-        pytest.param("make_timestamp(ms * 1000)", marks=LACKS_ZONE),
+        "to_timestamp(ms / 1000)",
+        "timezone('Europe/Berlin', DATE '1899-12-30' + to_hours(ms * 0 + 46037 * 24 + 13))",
+        "day + to_hours(digits // 100 % 100)",
+        "strptime(digits::VARCHAR, '%Y%m%d%H%M')",
+        "make_timestamp(year(day), month(day), day(day), 13, 0, 0)",
     ],
 )
 def test_time_zone_does_not_shift_an_epoch_time(expression):
-    actual = convert(b"ms\n1768478400000\n", derive={"t": expression}, time_zone="Europe/Berlin")
+    actual = convert(EPOCH_TIMES, derive={"t": expression}, time_zone="Europe/Berlin")
     assert actual["t"] == ("TIMESTAMP WITH TIME ZONE", ["2026-01-15 12:00:00+00"])
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "epoch_ms(ms)",
+        "ms.epoch_ms()",
+        "make_timestamp(ms * 1000)",
+        "make_timestamp_ms(ms::VARCHAR::BIGINT)",
+        "TIMESTAMP 'epoch' + to_milliseconds(ms)",
+        "epoch_ms(ms)::TIMESTAMPTZ",
+        "epoch_ms(ms)::VARCHAR::TIMESTAMP",
+        "if(ms > 0, epoch_ms(ms), day)",
+    ],
+)
+def test_epoch_time_without_a_zone_is_refused_under_time_zone(expression):
+    with pytest.raises(InvalidRequestError, match=r"derive 't'.*timezone\('UTC', \.\.\.\)"):
+        convert(EPOCH_TIMES, derive={"t": expression}, time_zone="Europe/Berlin")
+    actual = convert(EPOCH_TIMES, derive={"t": expression}, time_zone="UTC")
+    assert actual["t"][1] == ["2026-01-15 12:00:00+00"]

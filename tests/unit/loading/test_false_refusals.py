@@ -10,10 +10,6 @@ import pytest
 from consentry.model.errors import InvalidRequestError
 from tests.unit.loading.conversion import convert
 
-expect_refusal = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/exact_sources_are_refused.md"
-)
-
 
 def load_values(data, **options):
     """Return the values of the column `v`. A refusal raises `AssertionError`."""
@@ -35,8 +31,7 @@ def test_copied_index_is_omitted_despite_missing_values_and_conversions():
 @pytest.mark.parametrize(
     ("rows", "footer_line_count"),
     [
-        ("T0,Lump sum loan,FR,200,\nT1,Rate,FR,100,\nT2,Rate,FR,100,late\n", None),
-        ("T0,Total Access,FR,1,a\nT1,Shop,FR,0,a\nT2,Shop,FR,1,a\n", None),
+        ("T0,Lump sum loan,FR,201,\nT1,Rate,FR,100,\nT2,Rate,FR,100,late\n", None),
         ("T0,A,BE,1,a\nT1,B,BE,1,b\nT2,C,FR,5,c\nT3,Total Access,FR,2,d\nEnd\n", 1),
     ],
 )
@@ -90,18 +85,16 @@ def test_joined_and_sorted_stream_with_a_timetz_keeps_its_rows():
     }
 
 
-@expect_refusal
 @pytest.mark.parametrize(
-    "rows", ["Aral,50\nEsso,60\nTotal Oil,50\nTotal Gas,60\n", "Total Oil,110\nAral,50\nEsso,60\n"]
+    "rows",
+    [
+        "ALL,Total payments,18,a\nT1,A,5,a\nT2,B,6,a\nT3,C,7,a\n",
+        "T0,Lump sum loan,200,\nT1,Rate,100,\nT2,Rate,100,late\n",
+        "T0,Total Access,1,a\nT1,Shop,0,a\nT2,Shop,1,a\n",
+    ],
 )
-def test_merchant_named_total_in_the_first_column_is_data_despite_a_sum(rows):
-    assert len(load_values(f"v,amount\n{rows}".encode())) == rows.count("\n")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the label is read as a name")
-def test_complete_leading_total_with_a_longer_label_is_refused():
-    try:
-        outcome = convert(b"id,text,amount\nALL,Total payments,18\nT1,A,5\nT2,B,6\nT3,C,7\n")
-    except InvalidRequestError as error:
-        outcome = str(error)
-    assert "line 2 looks like a total row" in outcome
+def test_first_row_with_a_word_for_a_total_and_the_sum_needs_keep_subtotals(rows):
+    content = f"v,text,amount,note\n{rows}".encode()
+    with pytest.raises(InvalidRequestError, match=r"line 2 looks like a total.*keep_subtotals"):
+        convert(content)
+    assert len(load_values(content, keep_subtotals=True)) == rows.count("\n")

@@ -1,7 +1,6 @@
 """Values within lists, categories and indexes are loaded exactly, or refused."""
 
 import json
-from contextlib import suppress
 
 import duckdb
 import numpy as np
@@ -135,16 +134,18 @@ def test_repeated_result_names_get_a_suffix_in_polars():
     assert frame.to_dicts() == [{"id": 1, "id_3": 2, "id_2": 3}]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the time is normalized to UTC")
 @pytest.mark.parametrize(
-    ("value_sql", "expected_text"),
+    ("value_sql", "schema"),
     [
-        ("TIMETZ '24:00:00+00'", "24:00:00+00"),
-        ("union_value(a := TIMETZ '10:00:00+02')", "10:00:00+02"),
+        ("TIMETZ '24:00:00+00'", {}),
+        ("union_value(a := TIMETZ '10:00:00+02')", {}),
+        ("[union_value(a := INTERVAL 1 MICROSECOND)]", {}),
+        ("['00:00:00.000001']", {"v": "INTERVAL[]"}),
     ],
 )
-def test_lossless_export_of_a_zoned_time_is_loaded_exactly_or_refused(value_sql, expected_text):
-    config = {"arrow_lossless_conversion": True}
-    with duckdb.connect(config=config) as connection, suppress(InvalidRequestError):
-        _, (text,) = convert(connection.sql(f"SELECT {value_sql} AS v"))["v"]
-        assert expected_text in text
+def test_time_that_parquet_would_change_is_refused(value_sql, schema):
+    with duckdb.connect(config={"arrow_lossless_conversion": True}) as connection:
+        sql = f"SELECT {value_sql} AS v"
+        for data in (connection.sql(sql).to_arrow_table(), connection.sql(sql)):
+            with pytest.raises(InvalidRequestError, match=r"row 1, column 'v'.*not exactly"):
+                convert(data, schema=schema)

@@ -88,14 +88,15 @@ def test_code_that_fits_the_date_format_needs_a_type(options):
     "options",
     [
         {"schema": {"Sort Code": "VARCHAR"}},
-        {"table_types": {"booked": "DATE", "sort_code": "VARCHAR"}},
-        {"schema": {"sort_code": "VARCHAR"}, "derive": {"booked": "booked + 0"}},
+        {"table_types": {"day": "DATE", "sort_code": "VARCHAR"}},
+        {"schema": {"sort_code": "VARCHAR"}, "derive": {"day": "day + 0"}},
         {"schema": {"sort_code": "VARCHAR"}, "derive": {"sort_code": "trim(sort_code)"}},
     ],
 )
 def test_declared_code_leaves_the_date_format_to_the_other_column(options):
-    assert convert(SORT_CODES, date_format="%d-%m-%y", **options) == {
-        "booked": ("DATE", ["2026-01-13", "2026-01-14"]),
+    content = SORT_CODES.replace(b"booked", b"day")
+    assert convert(content, date_format="%d-%m-%y", **options) == {
+        "day": ("DATE", ["2026-01-13", "2026-01-14"]),
         "sort_code": ("VARCHAR", ["20-01-15", "30-12-80"]),
     }
 
@@ -111,9 +112,9 @@ def test_number_beside_a_date_column_needs_a_type(date_format, row):
 
 @pytest.mark.parametrize("amounts", [["5000.10", "1200.05"], ["2000.10", "12.50", "7.99"]])
 def test_amounts_that_fit_the_date_format_stay_numbers(amounts):
-    content = "booked,amount\n" + "".join(f"2026.01,{amount}\n" for amount in amounts)
+    content = "period,amount\n" + "".join(f"2026.01,{amount}\n" for amount in amounts)
     assert convert(content.encode(), date_format="%Y.%m") == {
-        "booked": ("DATE", ["2026-01-01"] * len(amounts)),
+        "period": ("DATE", ["2026-01-01"] * len(amounts)),
         "amount": ("DECIMAL(18,2)", amounts),
     }
 
@@ -226,6 +227,7 @@ def test_date_format_may_describe_a_derived_column():
     options = {"schema": {"day": "DATE"}, "date_format": "%d-%m-%y"}
     with pytest.raises(InvalidRequestError, match=r"column 'v'.*date_format"):
         convert(content, derive={"day": "substr(reference, 3)"}, **options)
+    options["schema"]["v"] = "DATE"
     assert convert(content, derive={"day": "v + 1"}, **options)["day"][1] == ["2045-11-21"]
 
 

@@ -22,8 +22,29 @@ _HEADER_HINT = (
 )
 _IDENTIFIER_VALUE_PATTERN = re.compile(r"\d{7}|\w@\w+\.\w")
 _TEXT_COMMA_PATTERN = re.compile(r"(?<!\d),|,(?!\d)")
+# How files start that are mistaken for CSV. `<DATE>,<AMOUNT>` and `[id],[name]` are headers.
+_FORMAT_PATTERNS = {
+    "XML or HTML": re.compile(r"<([?!]|[A-Za-z_][^<>]*>(?! *[,;\t|]))"),
+    "JSON": re.compile(r'(\[\s*)*\{\s*"|\[\s*[\["\n]'),
+    "OFX": re.compile("OFXHEADER:"),
+    "QIF": re.compile("!(Type:|Account|Option:)"),
+    "a SWIFT message": re.compile(r"\{1:|:(20|940):"),
+    "PDF": re.compile("%PDF-"),
+    "a ZIP archive or a spreadsheet": re.compile("PK\x03\x04"),
+}
 
 _logger = logging.getLogger(__name__)
+
+
+def check_file_format(head: list[str]) -> None:
+    """Raise an error if the lines `head` are the start of a file in another format than CSV."""
+    text = "".join(head).lstrip("\ufeff \t\r\n")
+    for name, pattern in _FORMAT_PATTERNS.items():
+        if pattern.match(text):
+            raise InvalidRequestError(
+                f"the file looks like {name}, not CSV: it starts with {text[:30]!r}. Export it as "
+                "CSV or Parquet. If it is CSV, set column_names, and skip_lines to skip its header"
+            )
 
 
 def detect_delimiter(head: list[str], options: CsvOptions) -> str:

@@ -37,7 +37,8 @@ def parse_records(
             start = line_offset + reader.line_num + 1
     except csv.Error as error:
         raise InvalidRequestError(
-            f"line {start}: a quoted field is not closed correctly, or is too long ({error})"
+            f"line {start}: a quoted field is not closed correctly, or is too long ({error}). "
+            'Export the file with each quote within a field doubled, as in "a ""b"" c"'
         ) from None
 
 
@@ -53,7 +54,9 @@ def normalize_lines(chunks: Iterable[str], delimiter: str) -> Iterator[str]:
     pattern = re.compile(
         rf'((?:[^"]++|{single_line_field}|(?!{opening})")*+)(?:"(?:[^"]++|"")*+"|(".*)|\Z)', re.S
     )
-    padded_field_pattern = re.compile(rf'(?<![^{separators}]) *+("(?:[^"]++|"")*+"?)')
+    padded_field_pattern = re.compile(
+        rf'(?<![^{separators}]) *+("(?:[^"]++|"")*+"?)(?: ++(?![^{separators}]))?'
+    )
     # Each of several concatenated files may start with a byte-order mark.
     mark_pattern = re.compile(
         rf'(?:(?<![^\r\n])\ufeff++|(?<![^{separators}]))( *+"(?:[^"]++|"")*+"?)?'
@@ -66,7 +69,8 @@ def normalize_lines(chunks: Iterable[str], delimiter: str) -> Iterator[str]:
         if '"' not in text:
             yield _normalize_unquoted_lines(text)
             continue
-        if '  "' in text and delimiter != " ":  # DuckDB allows one space before an opening quote.
+        # DuckDB allows one space before an opening quote, and `csv` none after a closing quote.
+        if ('  "' in text or '" ' in text) and delimiter != " ":
             text = padded_field_pattern.sub(r"\1", text)
         pieces = []
         for match in pattern.finditer(text):

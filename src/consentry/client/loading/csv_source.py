@@ -12,7 +12,12 @@ import duckdb
 import pyarrow
 
 from consentry.client.loading.csv_footer import FOOTER_HINT, remove_footer
-from consentry.client.loading.csv_header import ONE_COLUMN_HINT, detect_delimiter, find_header
+from consentry.client.loading.csv_header import (
+    ONE_COLUMN_HINT,
+    check_file_format,
+    detect_delimiter,
+    find_header,
+)
 from consentry.client.loading.csv_records import (
     LINE_BYTES_MAX,
     Record,
@@ -63,6 +68,8 @@ def open_csv(
         lines = iter(lambda: file.readline(LINE_BYTES_MAX), "")
         skipped_count = sum(1 for _ in itertools.islice(lines, options.skip_lines or 0))
         head = list(itertools.islice(lines, _HEAD_LINE_COUNT))
+        if not options.column_names:
+            check_file_format(head)
         for index, line in enumerate(head):
             _check_encoding(line, skipped_count + index + 1, options)
         if head and "\0" in head[0] and not options.column_names:
@@ -128,7 +135,7 @@ class _RowFile:
             self._describe_offset,
             has_one_column=len(names) == 1,
         )
-        row_count, field_count, has_line_breaks = self._check_records(is_strict=False)
+        row_count, field_count, has_line_breaks = self._check_records()
         names, self._header_cells = names[:field_count], self._header_cells[:field_count]
         fields = [f"f{index}" for index in range(len(names))]
         # A thread that starts within a quoted field can take its lines for rows.
@@ -231,7 +238,6 @@ class _RowFile:
         if problem is not None:
             if is_parallel:
                 return self._check_rows(connection, fields, row_count, is_parallel=False)
-            self._check_records(is_strict=True)
             raise InvalidRequestError(f"invalid CSV: {problem}")
         if has_header_row and (len(fields) > 1 or self._options.skip_lines is None):
             for number, _, cells in self._iter_records():
@@ -243,13 +249,13 @@ class _RowFile:
                     )
         return relation, value_counts, bool(has_total_word)
 
-    def _iter_records(self, *, is_strict: bool = False) -> Iterator[Record]:
-        """Unlike DuckDB, the strict parser refuses a space after a closing quote."""
+    def _iter_records(self) -> Iterator[Record]:
+        """Unlike DuckDB, the strict parser refuses `"a" "b"`, which would lose two quotes."""
         with self._path.open(encoding="utf-8", errors="surrogateescape", newline="") as file:
             lines = iter(lambda: file.readline(2 * LINE_BYTES_MAX), "")
-            yield from parse_records(lines, self._delimiter, self._line_offset, is_strict=is_strict)
+            yield from parse_records(lines, self._delimiter, self._line_offset, is_strict=True)
 
-    def _check_records(self, *, is_strict: bool) -> tuple[int, int, bool]:
+    def _check_records(self) -> tuple[int, int, bool]:
         """Return the number of rows with a value, their field count, and whether one spans lines.
 
         The header or the rows may end with delimiters, but all rows with equally many: a single
@@ -257,7 +263,7 @@ class _RowFile:
         """
         field_count = header_count = len(self._header_cells)
         row_count, first_line_number, has_line_breaks = 0, 0, False
-        for line_number, last_line_number, cells in self._iter_records(is_strict=is_strict):
+        for line_number, last_line_number, cells in self._iter_records():
             text = "".join(cells)
             if not text.isascii():
                 _check_encoding(text, line_number, self._options)

@@ -53,9 +53,9 @@ def check_total_row(
 def check_leading_total_row(
     connection: DuckDBPyConnection, value_counts: Sequence[int], describe_row: Callable[[int], str]
 ) -> None:
-    """Refuse a first row that has the layout of a total, and a column's sum."""
+    """Refuse a first row that has a word for a total, and a column's sum."""
     cells = _read_cells(connection, 0)
-    if _has_total_layout(cells, value_counts) and _has_column_sum(connection, cells):
+    if any(map(_TOTAL_WORD_PATTERN.search, cells)) and _has_column_sum(connection, cells):
         raise InvalidRequestError(
             f"{describe_row(0)} looks like a total row: it has the sum of the rows below it. "
             "Export the file without it, or set keep_subtotals if it is data"

@@ -8,6 +8,7 @@ from consentry.client.loading.time_zones import LOCAL_TYPE_IDS, ZONED_TYPE_IDS
 from consentry.columnar.expressions import (
     bind_expression,
     format_expression,
+    has_counted_time,
     list_zone_conversions,
 )
 from consentry.model.errors import InvalidRequestError
@@ -65,13 +66,22 @@ def check_local_results(
 ) -> None:
     """Refuse a local time of another zone that would be stored as an instant in `time_zone`."""
     for name, sql in expressions.items():
+        if not _is_stored_with_zone(name, type_ids):
+            continue
+        result_type_id = bind_expression(connection, relation, sql).id
+        is_time = type_ids.get(name, result_type_id) in LOCAL_TYPE_IDS | ZONED_TYPE_IDS
+        if is_time and time_zone.upper() != "UTC" and has_counted_time(connection, relation, sql):
+            raise InvalidRequestError(
+                f"derive {name!r}: a time that is computed from a number may be in UTC or in "
+                f"{time_zone=}. Enclose it in timezone('UTC', ...) for a Unix time, or in "
+                f"timezone({time_zone!r}, ...) for a local time"
+            )
         if (
-            _is_stored_with_zone(name, type_ids)
-            and any(
+            any(
                 c.is_result and c.zone != time_zone.lower()
                 for c in list_zone_conversions(connection, relation, sql)
             )
-            and bind_expression(connection, relation, sql).id in LOCAL_TYPE_IDS
+            and result_type_id in LOCAL_TYPE_IDS
             and connection.sql(
                 f"SELECT 1 FROM {relation} WHERE {format_expression(sql)} IS NOT NULL LIMIT 1"
             ).fetchall()

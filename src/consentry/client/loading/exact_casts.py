@@ -1,5 +1,6 @@
 """SQL that tests whether a cast keeps a value. DuckDB's casts round and truncate silently."""
 
+import re
 from typing import Any
 
 from duckdb.sqltypes import DuckDBPyType
@@ -12,6 +13,7 @@ INTEGER_TYPE_IDS = frozenset(
 )
 FLOAT_TYPE_IDS = frozenset({"float", "double"})
 NUMBER_TYPE_IDS = INTEGER_TYPE_IDS | FLOAT_TYPE_IDS | {"decimal"}
+LOSSY_TYPE_PATTERN = re.compile("INTERVAL|TIME WITH")  # Parquet stores only some values.
 INTERVAL_MILLISECONDS_MAX = 2**32 - 1  # The Parquet writer turns more hours into days.
 
 _EXACT_NUMBER_TYPE_IDS = INTEGER_TYPE_IDS | {"decimal", "hugeint", "uhugeint", "bignum"}
@@ -91,7 +93,10 @@ def format_text_test(text: str, sql_type: DuckDBPyType, depth: int = 0) -> str:
         tests = [
             f"regexp_full_match({text}, '{EXACT_PATTERNS[sql_type.id]}')",
             f"date_part('timezone', TRY_CAST({text} AS TIMETZ)) = 0",
+            f"hour(TRY_CAST({text} AS TIMETZ)) < 24",  # It would be stored as hour 0.
         ]
+    elif sql_type.id == "union" and LOSSY_TYPE_PATTERN.search(str(sql_type)):
+        tests = [f"{text} IS NULL"]  # The text does not identify the member to test.
     elif sql_type.id == "blob":  # In PostgreSQL's form, one `\x` precedes all bytes.
         tests = [rf"NOT regexp_full_match({text}, '\\x([[:xdigit:]]{{2}}){{2,}}')"]
     elif pattern := EXACT_PATTERNS.get(sql_type.id):

@@ -21,6 +21,7 @@ from consentry.client.loading.csv_source import open_csv
 from consentry.client.loading.date_columns import restrict_date_format
 from consentry.client.loading.derivation import derive_columns
 from consentry.client.loading.frame_source import open_frame
+from consentry.client.loading.ignored_options import check_layout_options, list_given_options
 from consentry.client.loading.options import (
     ColumnMapping,
     CsvOptions,
@@ -72,6 +73,7 @@ def _encode_parts(
 ) -> Iterator[EncodedPart]:
     try:
         is_unmapped = table is None and not any(vars(mapping).values())
+        is_unmapped &= not list_given_options(csv_options)
         if is_unmapped and isinstance(data, Path) and _is_parquet(data):
             row_count = pyarrow.parquet.read_metadata(data).num_rows
             is_small = row_count <= PART_ROWS_TARGET and data.stat().st_size <= PART_BYTES_TARGET
@@ -88,7 +90,7 @@ def _encode_parts(
             table_columns = table.columns if table else ()
             names = ColumnNames(source, mapping.rename)
             type_ids = resolve_type_ids(connection, names, mapping, table_columns)
-            source = restrict_date_format(connection, source, names, type_ids, mapping.derive)
+            source = restrict_date_format(connection, source, names, type_ids)
             if mapping.derive:
                 source, mapping = derive_columns(
                     connection, source, mapping, table_columns, type_ids
@@ -139,16 +141,17 @@ def _list_known_names(mapping: ColumnMapping, table: TableInfo | None) -> set[st
 def _open_source(
     workspace: Workspace, data: object, csv_options: CsvOptions, known_names: set[str]
 ) -> Source:
-    if isinstance(data, PostgresSource):
-        from consentry.client.loading.postgres_source import open_postgres
-
-        return replace(open_postgres(workspace, data), text_options=csv_options)
     if isinstance(data, Path) and not _is_parquet(data):
         return open_csv(workspace, data, csv_options, known_names)
+    check_layout_options(csv_options)
     return replace(_open_typed_source(workspace, data), text_options=csv_options)
 
 
 def _open_typed_source(workspace: Workspace, data: object) -> Source:
+    if isinstance(data, PostgresSource):
+        from consentry.client.loading.postgres_source import open_postgres
+
+        return open_postgres(workspace, data)
     if isinstance(data, Path):
         return open_parquet(workspace, data)
     if isinstance(data, pyarrow.Table):

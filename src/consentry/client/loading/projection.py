@@ -10,22 +10,33 @@ import duckdb
 from duckdb.sqltypes import DuckDBPyType
 
 from consentry.client.loading.column_names import ColumnNames
-from consentry.client.loading.date_columns import DATE_NAME_PATTERN
+from consentry.client.loading.date_columns import DATE_NAME_PATTERN, is_date_name
 from consentry.client.loading.exact_casts import (
     INTEGER_TYPE_IDS,
+    LOSSY_TYPE_PATTERN,
     NUMBER_TYPE_IDS,
     cast_exactly,
     format_text_test,
 )
-from consentry.client.loading.options import ColumnMapping
+from consentry.client.loading.ignored_options import ColumnCheck, iter_column_checks
+from consentry.client.loading.options import ColumnMapping, CsvOptions
 from consentry.client.loading.source import Source
 from consentry.client.loading.text_column import (
+    DATE_TYPE_IDS,
     SERIAL_HINT,
     Conversion,
     TextColumn,
     compute_profiles,
 )
-from consentry.client.loading.text_forms import ROUNDED_PATTERN, ROUNDED_PROBLEM, clean_text
+from consentry.client.loading.text_forms import (
+    ROUNDED_PATTERN,
+    ROUNDED_PROBLEM,
+    Form,
+    classify_text,
+    clean_text,
+    extract_currency,
+    remove_currency,
+)
 from consentry.client.loading.time_zones import (
     LOCAL_TIME_PROBLEM,
     LOCAL_TYPE_IDS,
@@ -43,7 +54,6 @@ from consentry.model.sql import quote_identifier, quote_literal
 from consentry.wire.storage import TableInfo
 
 _UNNAMED_INDEX_PREFIX = "__index_level_"  # pandas exports an unnamed index under such a name.
-_LOSSY_TYPE_PATTERN = re.compile("INTERVAL|TIME WITH")  # Parquet stores only some values.
 _ZONED_TYPE_PATTERN = re.compile("WITH TIME ZONE|TIMESTAMPTZ")
 _TIME_TYPE_PATTERN = re.compile("TIME|DATE")
 _DATE_SERIAL_RANGE_SQL = "BETWEEN 10000 AND 73051"  # The years 1927 to 2099
@@ -98,9 +108,10 @@ class Projection:
                     f"column {column.name!r}: Parquet cannot store {column.type} exactly. Declare "
                     "the column as DECIMAL(38,0) in schema"
                 )
-        for output in self._outputs:
-            self._check_date_serials(output)
         type_ids = {self._connection.sqltype(column.type).id for column in self.columns}
+        for output, column in zip(self._outputs, self.columns, strict=True):
+            if output.target_type is None and output.index not in self._source.decimal_indexes:
+                self._check_inferred_type(output, column.type, bool(type_ids & DATE_TYPE_IDS))
         if self._time_zone and type_ids & LOCAL_TYPE_IDS and not type_ids & ZONED_TYPE_IDS:
             raise InvalidRequestError(
                 "time_zone has no effect: the table or schema gives every time the type TIMESTAMP, "
@@ -132,6 +143,7 @@ class Projection:
 
     def list_expressions(self) -> list[str]:
         expressions = []
+        null_values = ", ".join(map(quote_literal, self._source.text_options.null_values))
         for output in self._outputs:
             sql = output.column
             if conversion := output.conversion:
@@ -139,6 +151,8 @@ class Projection:
                 sql = f"coalesce({conversion.sql}, {failure})"
             elif output.index in self._source.text_indexes:
                 sql = clean_text(sql, self._source.get_text_options(output.index))
+            elif output.source_type.id == "varchar" and null_values:
+                sql = f"CASE WHEN {sql} NOT IN ({null_values}) THEN {sql} END"
             expressions.append(f"{sql} AS {quote_identifier(output.name)}")
         return expressions
 
@@ -226,7 +240,7 @@ class Projection:
                 # Parquet stores milliseconds.
                 sql = f"CASE WHEN microsecond({output.column}) % 1000 = 0 THEN {output.column} END"
                 output.conversion = Conversion("INTERVAL", sql, output.column)
-            elif _LOSSY_TYPE_PATTERN.search(str(source_type)) and target_type in (
+            elif LOSSY_TYPE_PATTERN.search(str(source_type)) and target_type in (
                 None,
                 source_type,
             ):
@@ -239,23 +253,18 @@ class Projection:
                 self._reject(
                     output,
                     f"{clean_text(output.column, self._source.text_options)} IS NOT NULL",
-                    "may be a date, or a code or number that fits the date_format of another "
-                    "column. Declare the column as DATE, VARCHAR or DECIMAL in schema",
+                    "may be a date, or a code or number that fits date_format by chance. "
+                    "Declare the column as DATE, VARCHAR or DECIMAL in schema",
                 )
             is_text = output.index in self._source.text_indexes
             if target_type == source_type:
                 if is_text and not output.is_declared:
                     output.conversion = self._refuse_rounded_numbers(output)
             elif is_text or (source_type.id == "varchar" and target_type is not None):
-                reject = partial(self._reject, output)
-                column = TextColumn(
-                    output.column,
-                    self._source.get_text_options(output.index),
-                    target_type,
-                    self._time_zone,
-                    reject,
-                )
-                text_columns.append((output, column))
+                text_columns.append((output, self._create_text_column(output, output.column)))
+            elif self._has_integer_dates(output):
+                text = f"{output.column}::VARCHAR"
+                text_columns.append((output, self._create_text_column(output, text)))
             elif target_type is not None:
                 output.conversion = self._convert_typed_column(output, target_type)
         columns = [column for _, column in text_columns]
@@ -263,6 +272,10 @@ class Projection:
         for (output, column), profile in zip(text_columns, profiles, strict=True):
             if type_lengths := self._source.decimal_lengths.get(output.index):
                 profile.number_lengths["."] = type_lengths
+            is_number = output.target_type is not None and output.target_type.id in NUMBER_TYPE_IDS
+            if output.is_declared and is_number and Form.CURRENCY in profile.form_counts:
+                column = self._remove_first_currency(output, column)
+                _, [profile] = compute_profiles(self._connection, [column], self._source)
             output.conversion = column.convert(
                 profile,
                 is_declared=output.is_declared,
@@ -270,25 +283,66 @@ class Projection:
             )
         return row_count
 
-    def _check_date_serials(self, output: _Output) -> None:
-        """Refuse to infer a number for a column that has the name and the range of a date."""
-        conversion, view = output.conversion, self._source.view
+    def _create_text_column(self, output: _Output, text: str) -> TextColumn:
+        options = self._source.get_text_options(output.index)
+        reject = partial(self._reject, output)
+        return TextColumn(text, options, output.target_type, self._time_zone, reject)
+
+    def _has_integer_dates(self, output: _Output) -> bool:
+        return (
+            self._source.text_options.date_format is not None
+            and output.source_type.id in INTEGER_TYPE_IDS
+            and output.target_type is not None
+            and output.target_type.id in DATE_TYPE_IDS
+        )
+
+    def _remove_first_currency(self, output: _Output, column: TextColumn) -> TextColumn:
+        """An amount in a second currency keeps it, so that the conversion refuses it."""
+        [(currency,)] = self._connection.execute(
+            f"SELECT {extract_currency(column.value)} AS currency FROM {self._source.view} "
+            "WHERE currency IS NOT NULL LIMIT 1"
+        ).fetchall()
+        return self._create_text_column(output, remove_currency(output.column, currency))
+
+    def _check_inferred_type(self, output: _Output, sql_type: str, has_date_column: bool) -> None:
+        """Refuse text or numbers if an option or the column's name indicates another type."""
+        options = self._source.text_options
+        value = clean_text(f"{output.column}::VARCHAR", options)
+        has_date_name = is_date_name(self._names.header_cells[output.index])
+        checks: list[ColumnCheck] = []
         if (
-            conversion is None
-            or output.target_type is not None
-            or output.index in self._source.decimal_indexes
-            or not conversion.type.startswith(("BIGINT", "DECIMAL"))
-            or not DATE_NAME_PATTERN.search(output.name.lower())
+            output.conversion is not None
+            and sql_type.startswith(("BIGINT", "DECIMAL"))
+            and DATE_NAME_PATTERN.search(output.name.lower())
         ):
-            return
-        sql = f"SELECT 1 FROM {view} WHERE {conversion.sql} NOT {_DATE_SERIAL_RANGE_SQL} LIMIT 1"
-        if not self._connection.execute(sql).fetchall():
-            self._reject(
-                output,
-                f"{conversion.value} IS NOT NULL",
+            problem = (
                 f"may be a spreadsheet's date serial. If so, {SERIAL_HINT}. If it is a number, "
-                f"declare the column as {conversion.type} in schema",
+                f"declare the column as {sql_type} in schema"
             )
+            is_serial = f"{output.conversion.sql} {_DATE_SERIAL_RANGE_SQL}"
+            checks.append(ColumnCheck(is_serial, "true", problem))
+        if sql_type == "VARCHAR" and has_date_name and output.index in self._source.text_indexes:
+            problem = (
+                "is an ambiguous date. Set date_format, for example to %d-%m-%y, or declare the "
+                "column as VARCHAR in schema"
+            )
+            is_date = f"{classify_text(value, CsvOptions())} = {Form.DATE_OR_CODE:d}"
+            checks.append(ColumnCheck("true", is_date, problem))
+        if sql_type == "VARCHAR" or sql_type.lower() in INTEGER_TYPE_IDS:
+            checks += iter_column_checks(
+                value,
+                options,
+                self._time_zone,
+                is_text=sql_type == "VARCHAR",
+                has_date_name=has_date_name,
+                has_date_column=has_date_column,
+            )
+        for all_test, any_test, problem in checks:
+            if not self._connection.execute(
+                f"SELECT 1 FROM {self._source.view} "
+                f"WHERE {value} IS NOT NULL AND ({all_test}) IS NOT TRUE LIMIT 1"
+            ).fetchall():
+                self._reject_first(output, f"{value} IS NOT NULL AND {any_test}", problem)
 
     def _refuse_rounded_numbers(self, output: _Output) -> Conversion:
         value = clean_text(output.column, self._source.get_text_options(output.index))
@@ -325,6 +379,8 @@ class Projection:
                 f"would gain or lose a time zone as {target_type}. Derive the column instead",
             )
         sql = cast_exactly(column, str(source_type), str(target_type))
+        if LOSSY_TYPE_PATTERN.search(str(target_type)):
+            sql = f"CASE WHEN {format_text_test(f'({sql})::VARCHAR', target_type)} THEN {sql} END"
         return Conversion(str(target_type), sql, column)
 
     def _reject(self, output: _Output, condition: str, problem: str) -> NoReturn:

@@ -1,6 +1,6 @@
 """Chooses the type of a text column from all of its values, and converts it without loss."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, replace
 from typing import NoReturn
 
@@ -22,6 +22,7 @@ from consentry.client.loading.text_forms import (
     DATE_FORMS,
     NUMBER_FORMS,
     ROUNDED_PROBLEM,
+    TIME_FORMS,
     Form,
     classify_text,
     clean_text,
@@ -29,6 +30,7 @@ from consentry.client.loading.text_forms import (
     has_zone,
     normalize_number,
     parse_date,
+    parse_time,
 )
 from consentry.client.loading.time_zones import (
     LOCAL_TIME_PROBLEM,
@@ -52,6 +54,21 @@ _PRECISIONS = (18, 38)
 _DOUBLE_DIGIT_COUNT = 15  # Also what a spreadsheet keeps of a longer number
 _ZONE_NAME_PROBLEM = f"has a zone other than UTC or Area/City, or {LOCAL_TIME_PROBLEM}"
 _FORMS_HINT = "Correct the value, add it to null_values, or declare the column as VARCHAR in schema"
+_DERIVE_HINT = "declare the column as VARCHAR in schema, and derive another column from it"
+_UNCONVERTED_PROBLEMS = {
+    Form.CURRENCY: (
+        "has a currency symbol or code, which a number cannot store. If all rows have the same "
+        f"currency, declare the column as DECIMAL(18,2) in schema. Otherwise {_DERIVE_HINT}"
+    ),
+    Form.OTHER_NUMBER: (
+        "looks like a number with a unit, or with an unusual sign or spacing. Export plain "
+        f"numbers, or {_DERIVE_HINT}"
+    ),
+    Form.OTHER_DATE: (
+        "is not a date in a known format. Set date_format, for example to %d%b%Y (%n reads "
+        f"nanoseconds into a declared TIMESTAMP_NS), or {_DERIVE_HINT}"
+    ),
+}
 
 
 @dataclass(frozen=True)
@@ -71,6 +88,7 @@ class TextProfile:
     has_time: bool
     # Whether several integers have over 15 digits, and each has only zeros after the fifteenth
     has_truncated_integers: bool
+    has_negative_integer: bool
     # For each decimal separator, the most characters before it and after it in any number.
     number_lengths: dict[str, tuple[int, int]]
 
@@ -120,6 +138,8 @@ class TextColumn:
             return self._convert_number(profile, valid_forms, is_decimal=is_decimal)
         if self.is_date:
             return self._convert_date(profile)
+        if target_type.id == "time":
+            return Conversion("TIME", parse_time(self.value), self.value)
         sql = cast_text(self.value, target_type)
         sql = f"CASE WHEN {format_text_test(self.value, target_type)} THEN {sql} END"
         return Conversion(str(target_type), sql, self.value)
@@ -138,7 +158,8 @@ class TextColumn:
         counts = profile.form_counts
 
         def is_majority(forms: Iterable[Form]) -> bool:
-            return 2 * sum(counts.get(form, 0) for form in forms) > sum(counts.values())
+            value_count = sum(counts.values()) - counts.get(Form.NULL_MARKER, 0)
+            return 2 * sum(counts.get(form, 0) for form in forms) > value_count
 
         has_fractions = counts.keys() & {Form.POINT, Form.COMMA, Form.POINT_OR_COMMA}
         if is_decimal and (counts or any(profile.number_lengths["."])):
@@ -148,7 +169,12 @@ class TextColumn:
         valid_forms = NUMBER_FORMS | {Form.PLUS_INTEGER, Form.LONG_INTEGER}
         # Three groups of three digits are a sum only next to other numbers.
         has_codes = CODE_FORMS & counts.keys() or counts.keys() == {Form.DIGIT_GROUPS}
-        if is_majority(valid_forms) and (has_fractions or not has_codes):
+        # A telephone number has no minus sign.
+        is_signed = profile.has_negative_integer and not counts.keys() & {
+            Form.CODE,
+            Form.LONG_INTEGER,
+        }
+        if is_majority(valid_forms) and (has_fractions or is_signed or not has_codes):
             is_exact = Form.INTEGER in counts or has_fractions
             if (
                 Form.EXPONENT in counts
@@ -163,14 +189,26 @@ class TextColumn:
                     "column as DOUBLE or VARCHAR in schema",
                 )
             return self._convert_number(profile, valid_forms)
-        if is_majority([Form.CURRENCY]):
+        if is_majority(NUMBER_FORMS | {Form.CURRENCY, Form.OTHER_NUMBER}):
+            self._reject_unconverted(counts.keys() - {Form.OTHER_DATE})
+        has_scale = any(scale for _, scale in profile.number_lengths.values())
+        if Form.CODE in counts and has_scale and is_majority(valid_forms | {Form.CODE}):
             self._reject_forms(
-                [Form.CURRENCY],
-                "has a currency symbol, which a number cannot store. Export the amount without it, "
-                "or declare the column as VARCHAR in schema",
+                [Form.CODE],
+                "may be a code, or an amount with leading zeros. Declare the column as VARCHAR or "
+                "DECIMAL(18,2) in schema",
             )
-        if is_majority(DATE_FORMS):
+        if is_majority(DATE_FORMS | {Form.OTHER_DATE}):
             return self._convert_date(profile)
+        if is_majority(TIME_FORMS) and Form.TIME_OF_DAY in counts:
+            problem = f"is not a time of day. {_FORMS_HINT}"
+            return Conversion("TIME", parse_time(self.value), self.value, problem)
+        if is_majority(TIME_FORMS) and Form.TIME_OR_RATIO in counts:
+            self._reject_forms(
+                [Form.TIME_OR_RATIO],
+                "may be a time of day, a duration or a ratio. Declare the column as TIME or "
+                "VARCHAR in schema",
+            )
         if counts.keys() == {Form.BOOLEAN}:
             return Conversion("BOOLEAN", f"TRY_CAST({self.value} AS BOOLEAN)", self.value)
         return None
@@ -182,6 +220,7 @@ class TextColumn:
         if self._target_type or Form.COMMA in forms or self.options.decimal_separator == ",":
             valid_forms |= {Form.POINT_GROUPS}
         if invalid_forms := forms - valid_forms:
+            self._reject_unconverted(invalid_forms - {Form.OTHER_DATE})
             self._reject_forms(invalid_forms, f"is not a number. {_FORMS_HINT}")
         separator = "." if is_decimal else self._choose_decimal_separator(profile.form_counts)
         number = normalize_number(self.value, separator)
@@ -263,6 +302,7 @@ class TextColumn:
                 f"For a spreadsheet's date serial, {SERIAL_HINT}",
             )
         if invalid_forms := forms - valid_forms:
+            self._reject_unconverted(invalid_forms & {Form.OTHER_DATE})
             self._reject_forms(invalid_forms, f"is not a date. Set date_format. Or: {_FORMS_HINT}")
         orders = sorted(forms & {Form.DAY_FIRST, Form.MONTH_FIRST}, key=counts.__getitem__)
         if len(orders) > 1:
@@ -280,7 +320,9 @@ class TextColumn:
     def _parse_dates(self, profile: TextProfile) -> Conversion:
         forms = frozenset(profile.form_counts)
         has_offset_format = has_zone(self.options.date_format or "")
-        zoned_forms = forms & {Form.ZONED, *([Form.DATE_FORMAT] if has_offset_format else [])}
+        zoned_forms = forms & {Form.ZONED, Form.SPACED_OFFSET}
+        if has_offset_format:
+            zoned_forms |= forms & {Form.DATE_FORMAT}
         has_time = profile.has_time or (
             Form.DATE_FORMAT in forms and has_time_specifier(self.options.date_format or "")
         )
@@ -314,12 +356,17 @@ class TextColumn:
         has_zone_name = Form.DATE_FORMAT in forms and "%Z" in (self.options.date_format or "")
         return Conversion(sql_type, sql, self.value, _ZONE_NAME_PROBLEM if has_zone_name else None)
 
+    def _reject_unconverted(self, forms: Collection[Form]) -> None:
+        for form, problem in _UNCONVERTED_PROBLEMS.items():
+            if form in forms:
+                self._reject_forms([form], problem)
+
     def _reject_forms(self, forms: Iterable[Form], problem: str) -> NoReturn:
         self._reject(self._format_form_test(forms), problem)
 
     def _format_form_test(self, forms: Iterable[Form]) -> str:
         values = ", ".join(f"{item:d}" for item in forms)
-        return f"{classify_text(self.value, self.options, str(self.is_date))} IN ({values})"
+        return f"{classify_text(self.value, self.options)} IN ({values})"
 
 
 def _get_scale(number_type: DuckDBPyType) -> int:
@@ -357,8 +404,7 @@ def compute_profiles(
     is_integer = f"form IN ({Form.INTEGER:d}, {Form.LONG_INTEGER:d})"
     is_long = f"{is_integer} AND strlen(value) > {_DOUBLE_DIGIT_COUNT}"
     significant_length = f"CASE WHEN {is_long} THEN strlen(rtrim(value, '0')) END"
-    date_indexes = [-1, *(index for index, column in enumerate(columns) if column.is_date)]
-    form = classify_text("value", options, f"index IN ({', '.join(map(str, date_indexes))})")
+    form = classify_text("value", options)
     # All cells pass through one expression, because DuckDB compiles each occurrence of a pattern
     # again in each thread.
     rows = connection.execute(f"""
@@ -366,6 +412,7 @@ def compute_profiles(
                bool_or(CASE WHEN form >= {Form.YEAR_FIRST:d} THEN contains(value, ':') END),
                count({significant_length}) > 1
                    AND max({significant_length}) <= {_DOUBLE_DIGIT_COUNT},
+               bool_or(form = {Form.INTEGER:d} AND prefix(value, '-')),
                {", ".join(lengths)}
         FROM (SELECT *, {form} AS form
               FROM (SELECT index, {clean_text("cell", options)} AS value
@@ -374,7 +421,7 @@ def compute_profiles(
                           FROM {source.view})))
         GROUP BY index ORDER BY index
     """).fetchall()
-    rows = rows or [(0, None, False, False, 0, 0, 0, 0)] * len(columns)
+    rows = rows or [(0, None, False, False, False, 0, 0, 0, 0)] * len(columns)
     return rows[0][0], [_create_profile(*row[1:]) for row in rows]
 
 
@@ -382,9 +429,12 @@ def _create_profile(
     histogram: dict[int, int] | None,
     has_time: bool | None,
     is_truncated: bool | None,
+    has_negative_integer: bool | None,
     *lengths: int | None,
 ) -> TextProfile:
     form_counts = {Form(form): count for form, count in (histogram or {}).items()}
     point_whole, point_scale, comma_whole, comma_scale = (length or 0 for length in lengths)
     number_lengths = {".": (point_whole, point_scale), ",": (comma_whole, comma_scale)}
-    return TextProfile(form_counts, bool(has_time), bool(is_truncated), number_lengths)
+    return TextProfile(
+        form_counts, bool(has_time), bool(is_truncated), bool(has_negative_integer), number_lengths
+    )

@@ -22,10 +22,19 @@ class Form(IntEnum):
     POINT_OR_COMMA = auto()  # 1.234 or 1,234
     EXPONENT = auto()
     ROUNDED = auto()  # 4.11111E+15, as a spreadsheet displays a long number
-    CURRENCY = auto()  # $12.50
+    CURRENCY = auto()  # $12.50 or 12,50 PLN
+    OTHER_NUMBER = auto()  # 12.50 CR, 5% or 12,-: a number in a form that is not converted
+    OTHER_DATE = auto()  # 13JAN2026: a date that only `date_format` or an expression converts
+    DATE_OR_CODE = auto()  # 13-01-26 or 01/2026
+    PADDED_TIME = auto()  # 09:05 or 09:05:00, whose text has the order of its value
+    TIME_OR_RATIO = auto()  # 9:05
+    TIME_OF_DAY = auto()  # 9:05:00 or 9:05 PM
+    NULL_MARKER = auto()  # N/A
     BOOLEAN = auto()
     YEAR_FIRST = auto()
     ZONED = auto()  # ISO 8601 with a UTC offset
+    SPACED_OFFSET = auto()  # 2026-01-13 10:00:00 +0100
+    YEAR_FIRST_TWELVE_HOUR = auto()  # 2026-01-13 3:04 PM
     DAY_FIRST = auto()
     MONTH_FIRST = auto()
     DAY_OR_MONTH_FIRST = auto()
@@ -39,6 +48,7 @@ NUMBER_FORMS = frozenset(
 )
 CODE_FORMS = frozenset({Form.PLUS_INTEGER, Form.CODE, Form.LONG_INTEGER})
 DATE_FORMS = frozenset(form for form in Form if form >= Form.YEAR_FIRST)
+TIME_FORMS = frozenset({Form.PADDED_TIME, Form.TIME_OR_RATIO, Form.TIME_OF_DAY})
 
 ROUNDED_PATTERN = r"\d([.,]\d{1,5}[eE]\+?|E\+)0?(1[1-9]|[23]\d)"
 ROUNDED_PROBLEM = (
@@ -49,15 +59,24 @@ OFFSET_PATTERN = r"(Z|[-+]\d\d(:?\d\d)?| UTC)"
 
 _SPACING_CHARACTERS = " '\u2019\u00a0\u202f"
 _CLOCK = r"\d\d?:\d\d(:\d\d(\.\d{1,6}0*)?)?"  # TIMESTAMP has microsecond resolution
-_TIME = rf"( {_CLOCK}( [AaPp][Mm])?)?"
+_MERIDIEM = r"\pZ?[AaPp][Mm]"
+_TIME = rf"(,? {_CLOCK}({_MERIDIEM})?)?"
 _SPACED_DIGITS = rf"[1-9]\d{{0,2}}([{_SPACING_CHARACTERS}]\d{{3}})+"
 _OVER_TWELVE = "(1[3-9]|2[0-9]|3[01])"
 _MONTH = "(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
-_TIME_FORMATS = ("", " %H:%M:%S", " %H:%M", " %H:%M:%S.%f", " %I:%M %p", " %I:%M:%S %p")
+_MONTH_NAME = (
+    "(?i:jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?"
+    "|oct(ober)?|(nov|dec)(ember)?)"
+)
+_TIME_FORMATS = (
+    *("", " %H:%M:%S", " %H:%M", " %H:%M:%S.%f"),
+    *(" %I:%M %p", " %I:%M:%S %p", " %I:%M:%S.%f %p"),
+)
 _TIME_SPECIFIER_PATTERN = re.compile(r"%-?[HIMSTXcfgn]")
 _DAY = r"\d{4}(-\d\d?-\d\d?|/\d\d?/\d\d?)"
 _YEAR_FIRST = rf"{_DAY}([T ]{_CLOCK})?"
 _ZONED = rf"\d{{4}}-\d\d-\d\d[T ]{_CLOCK}{OFFSET_PATTERN}"
+_SPACED_OFFSET = rf"\d{{4}}-\d\d-\d\d[T ]{_CLOCK} [-+]\d\d:?\d\d"
 _ZONE_NAME = r"[A-Za-z]+(/[A-Za-z][\w+-]*)+"
 # By type id. For other text, a cast drops or assumes an offset, or drops a date or digits.
 EXACT_PATTERNS = {
@@ -72,6 +91,56 @@ EXACT_PATTERNS = {
     "timestamp with time zone": _ZONED,
     "timestamptz_ns": _ZONED.replace("{1,6}", "{1,9}"),
 }
+
+# The codes of ISO 4217 that are in use, or that recent exports still have
+_CURRENCY_CODES = (
+    "AED|AFN|ALL|AMD|ANG|AOA|ARS|AUD|AWG|AZN|BAM|BBD|BDT|BGN|BHD|BIF|BMD|BND|BOB|BRL|BSD|BTN|BWP|"
+    "BYN|BZD|CAD|CDF|CHF|CLP|CNY|COP|CRC|CUP|CVE|CZK|DJF|DKK|DOP|DZD|EGP|ERN|ETB|EUR|FJD|FKP|GBP|"
+    "GEL|GHS|GIP|GMD|GNF|GTQ|GYD|HKD|HNL|HRK|HTG|HUF|IDR|ILS|INR|IQD|IRR|ISK|JMD|JOD|JPY|KES|KGS|"
+    "KHR|KMF|KPW|KRW|KWD|KYD|KZT|LAK|LBP|LKR|LRD|LSL|LYD|MAD|MDL|MGA|MKD|MMK|MNT|MOP|MRU|MUR|MVR|"
+    "MWK|MXN|MYR|MZN|NAD|NGN|NIO|NOK|NPR|NZD|OMR|PAB|PEN|PGK|PHP|PKR|PLN|PYG|QAR|RON|RSD|RUB|RWF|"
+    "SAR|SBD|SCR|SDG|SEK|SGD|SHP|SLE|SOS|SRD|SSP|STN|SYP|SZL|THB|TJS|TMT|TND|TOP|TRY|TTD|TWD|TZS|"
+    "UAH|UGX|USD|UYU|UZS|VES|VND|VUV|WST|XAF|XCD|XCG|XOF|XPF|YER|ZAR|ZMW|ZWG"
+)
+_CURRENCY_SYMBOL = r"[A-Z]{0,3}\p{Sc}"
+_CURRENCY_NAME = rf"({_CURRENCY_CODES}|(zł|[Kk]r|Kč|Ft|S?Fr|lei|лв|грн|TL|Rs|Rp|RMB?|円|元|원)\.?)"
+_CURRENCY = f"({_CURRENCY_SYMBOL}|{_CURRENCY_NAME})"
+_LETTER = r"[A-Za-z\x{C0}-\x{52F}]"  # Latin, Greek or Cyrillic. All letters compile slowly.
+_SIGN = r"[+\p{Pd}\x{2212}]"
+_OPENING = rf"(({_SIGN}|\()\pZ*)?"
+_CLOSING = rf"(\pZ*({_SIGN}{{1,2}}|\)))?"
+_WHOLE_DIGITS = r"\d+([.,'\x{2019}\pZ]\d{3}|,\d\d,\d{3})*"
+_AMOUNT = rf"({_WHOLE_DIGITS}([.,]\d*)?|\d[\d,]*\.\d+|[.,]\d+)"
+_CENTS = r"\d+(([,'\x{2019}\pZ]\d{2,3})*\.|([.'\x{2019}\pZ]\d{3})*,)\d\d?"
+# A name that touches an integer, as in PEN123, is part of an identifier.
+_CURRENCY_AMOUNT = (
+    rf"{_OPENING}(({_CURRENCY_SYMBOL}\pZ*|{_CURRENCY_NAME}\pZ+){_OPENING}{_AMOUNT}"
+    rf"|{_CURRENCY_NAME}{_OPENING}{_CENTS}|{_CENTS}{_CURRENCY_NAME}"
+    rf"|{_AMOUNT}{_CLOSING}(\pZ*({_CURRENCY_SYMBOL}|[円元원])|\pZ+{_CURRENCY_NAME})){_CLOSING}"
+)
+_UNIT = r"(%|(?i:CR|DR|DB)\.?)"
+_OTHER_NUMBER = (
+    rf"[\pZ\t]*({_OPENING}({_CENTS}|\d+([.,]\d*)?){_CLOSING}|{_CURRENCY_AMOUNT})[\pZ\t]*"
+    rf"|{_OPENING}{_AMOUNT}(\pZ*%|\pZ+{_UNIT}){_CLOSING}|{_UNIT}\pZ*{_CENTS}"
+    rf"|({_OPENING}{_CENTS}|{_CURRENCY_AMOUNT})\pZ*{_LETTER}{{1,4}}\.?|R\pZ{_CENTS}"
+    rf"|{_OPENING}{_AMOUNT}[.,]\d+\pZ[A-Z]{{3,4}}|{_OPENING}\d+[.,]\d+[eE][-+]\d{{1,3}}"
+)
+_YEAR = r"(19|20)\d\d"
+_DAY_NUMBER = r"(0?[1-9]|[12]\d|3[01])"
+_ORDINAL = rf"{_DAY_NUMBER}(st|nd|rd|th|er)?"
+_ANY_CLOCK = r"\d\d?[:.h]\d\d([:.,]\d+)*(\pZ?[A-Za-z.]{1,5})?(\pZ?[-+][\d:]+)?( \(?[A-Z][\w/]+\)?)?"
+_DATE_OR_CODE = rf"\d\d?[-. ]{_DAY_NUMBER}[-. ]\d\d|\d\d?[-/]({_YEAR}|\d\d)|{_YEAR}[-/]\d"
+_OTHER_DATE = (
+    rf"((?i:mon|tue|wed|thu|fri|sat|sun)[a-z]*,? |{_LETTER}{{2,10}}\.?, )?("
+    rf"{_YEAR}[-/.年년] ?{_DAY_NUMBER}[-/.月월] ?{_DAY_NUMBER}[.日일]?"
+    rf"|{_DAY_NUMBER}[-/.] ?{_DAY_NUMBER}[-/.] ?{_YEAR}"
+    rf"|{_ORDINAL}[-/. ]+(de )?{_LETTER}{{3,12}}[-/., ]+(de )?{_YEAR}"
+    rf"|({_ORDINAL}[-/. ]*)?{_MONTH_NAME}[-/., ]*(19|20)?\d\d"
+    rf"|{_MONTH_NAME}[-/. ]+{_ORDINAL}[-/, ]+({_ANY_CLOCK} )?(19|20)?\d\d"
+    rf"|{_YEAR}[-/. ]{_MONTH_NAME}[-/. ]{_DAY_NUMBER}"
+    rf")(([-T:,_\pZ]+| at | um ){_ANY_CLOCK}|Z|[-+]\d\d:\d\d)?"
+    rf"|({_DATE_OR_CODE}|\d\d?/\d\d?/\d\d|{_YEAR}\d{{4}})[T, ]+{_ANY_CLOCK}"
+)
 
 
 def _add_signs(number: str) -> str:
@@ -99,13 +168,22 @@ _PATTERNS = (
     (Form.ROUNDED, ROUNDED_PATTERN),
     (Form.EXPONENT, r"[-+]?\d(\.\d+)?[eE][-+]\d{1,3}|[-+]?\d\.\d+[eE]\d{1,3}"),
     (Form.ZONED, _ZONED),
+    (Form.SPACED_OFFSET, _SPACED_OFFSET),
+    (Form.YEAR_FIRST_TWELVE_HOUR, _DAY + _TIME),
     (Form.DAY_FIRST, rf"(\d\d?\.\d\d?\.|{_OVER_TWELVE}[-/]\d\d?[-/])\d{{4}}{_TIME}"),
     (Form.MONTH_FIRST, rf"\d\d?[-/]{_OVER_TWELVE}[-/]\d{{4}}{_TIME}"),
     (Form.DAY_OR_MONTH_FIRST, rf"\d\d?[-/]\d\d?[-/]\d{{4}}{_TIME}"),
     (Form.SHORT_YEAR, rf"(\d\d?/\d\d?/|\d\d\.\d\d\.|\d\d?-{_MONTH}-)\d\d{_TIME}"),
     (Form.MONTH_NAME, rf"(\d\d?[- ]{_MONTH}[- ]|{_MONTH} \d\d?, )\d{{4}}{_TIME}"),
-    (Form.CURRENCY, r"[-(]?[$€£¥] ?-?\d[\d.,]*\)?|-?\d[\d.,]*\pZ?[$€£¥]"),
+    (Form.CURRENCY, _CURRENCY_AMOUNT),
     (Form.BOOLEAN, "(?i:true|false)"),
+    (Form.TIME_OR_RATIO, r"\d:\d\d"),
+    (Form.PADDED_TIME, r"\d\d:\d\d(:\d\d(\.\d+)?)?"),
+    (Form.TIME_OF_DAY, f"{_CLOCK}({_MERIDIEM})?"),
+    (Form.OTHER_DATE, _OTHER_DATE),
+    (Form.DATE_OR_CODE, _DATE_OR_CODE),
+    (Form.OTHER_NUMBER, _OTHER_NUMBER),
+    (Form.NULL_MARKER, r"(?i:#?n[/.]?a\.?|nan|nat|none|nil|[(<]?null[)>]?|\\N|[.?]|\p{Pd}+)"),
 )
 
 
@@ -120,25 +198,53 @@ def clean_text(column: str, options: CsvOptions) -> str:
     return f"CASE WHEN {trimmed} NOT IN ({null_values}) THEN {trimmed} END"
 
 
-def classify_text(value: str, options: CsvOptions, is_date: str) -> str:
-    """Return SQL for the `Form` of `value`. Where `is_date`, `date_format` also matches digits."""
+def classify_text(value: str, options: CsvOptions) -> str:
+    """Return SQL for the `Form` of `value`."""
     cases = [
         f"WHEN regexp_full_match({value}, {quote_literal(pattern)}) THEN {form.value}"
         for form, pattern in _PATTERNS
     ]
+    # One pattern spares ordinary text the tests of all others.
+    any_form = quote_literal("|".join(pattern for _, pattern in _PATTERNS))
+    cases.insert(1, f"WHEN NOT regexp_full_match({value}, {any_form}) THEN {Form.TEXT.value}")
     if options.date_format is not None:
         year = parse_year(value, options.date_format)
         # `%Y` also accepts one or two digits, which would be a year of the first century.
-        is_candidate = rf"({is_date} OR NOT regexp_full_match({value}, '\d+'))"
-        cases.insert(0, f"WHEN {is_candidate} AND {year} >= 1000 THEN {Form.DATE_FORMAT:d}")
-    return f"CASE WHEN {value} IS NULL THEN NULL {' '.join(cases)} ELSE {Form.TEXT.value} END"
+        cases.insert(0, f"WHEN {year} >= 1000 THEN {Form.DATE_FORMAT:d}")
+    return f"CASE WHEN {value} IS NULL THEN NULL {' '.join(cases)} END"
 
 
 def parse_year(value: str, date_format: str) -> str:
     """Return SQL for the year of `value`, or NULL unless it fits `date_format`."""
     # A fraction that is too long is reported by the conversion.
     truncated = rf"regexp_replace({value}, '(:\d\d[.,]\d{{6}})\d+', '\1')"
-    return f"year({_parse_formats(truncated, [date_format])})"
+    return f"year({_parse_formats(_require_all_digits(truncated, date_format), [date_format])})"
+
+
+def extract_currency(value: str) -> str:
+    """Return SQL for the currency of `value`, or NULL unless it has `Form.CURRENCY`."""
+    return (
+        f"CASE WHEN regexp_full_match({value}, {quote_literal(_CURRENCY_AMOUNT)}) "
+        f"THEN regexp_extract({value}, '{_CURRENCY}') END"
+    )
+
+
+def remove_currency(column: str, currency: str) -> str:
+    """Return SQL for `column` without `currency`. Other values stay as they are."""
+    pattern = quote_literal(rf"\pZ*\Q{currency}\E\pZ*")
+    return (
+        f"CASE WHEN {extract_currency(f'trim({column})')} = {quote_literal(currency)} "
+        f"THEN regexp_replace({column}, {pattern}, '') ELSE {column} END"
+    )
+
+
+def parse_time(value: str) -> str:
+    """Return SQL for the time of day in `value`, or NULL."""
+    formats = [item.strip() for item in _TIME_FORMATS if "%p" in item]
+    return (
+        f"CASE WHEN regexp_full_match({value}, '{_CLOCK}') THEN TRY_CAST({value} AS TIME) "
+        f"ELSE try_strptime({_normalize_time(value)}, {formats})::TIME END"
+    )
 
 
 def normalize_number(value: str, decimal_separator: str) -> str:
@@ -177,11 +283,18 @@ def parse_date(value: str, forms: frozenset[Form], options: CsvOptions, sql_type
     if forms & {Form.DAY_FIRST, Form.MONTH_FIRST}:
         order = "%d/%m/%Y" if Form.DAY_FIRST in forms else "%m/%d/%Y"
         slashed = rf"regexp_replace({value}, '^(\d\d?)[-.](\d\d?)[-.]', '\1/\2/')"
-        parsed = _parse_formats(_trim_fraction(slashed), [order])
+        parsed = _parse_formats(_normalize_time(slashed), [order])
         parsers.append(f"CASE WHEN year({parsed}) >= 1000 THEN {parsed} END")
     if Form.MONTH_NAME in forms:
         formats = ["%d-%b-%Y", "%d %b %Y", "%d %B %Y", "%b %d, %Y", "%B %d, %Y"]
-        parsers.append(_parse_formats(_trim_fraction(value), formats))
+        parsers.append(_parse_formats(_normalize_time(value), formats))
+    if Form.YEAR_FIRST_TWELVE_HOUR in forms:
+        parsers.append(_parse_formats(_normalize_time(value), ["%Y-%m-%d", "%Y/%m/%d"]))
+    if Form.SPACED_OFFSET in forms:
+        parsers.append(
+            f"CASE WHEN regexp_full_match({value}, '{_SPACED_OFFSET}') "
+            rf"THEN regexp_replace({value}, ' ([-+])', '\1') END"
+        )
     if not parsers:
         return f"TRY_CAST({value} AS {sql_type})"
     is_year_first = f"regexp_full_match({value}, '{_YEAR_FIRST}|{_ZONED}')"
@@ -206,10 +319,7 @@ def _parse_date_format(value: str, date_format: str, sql_type: str) -> str:
         parsers = (_parse_formats(item, formats) for item in (text, _trim_fraction(text)))
         return f"coalesce({', '.join(parsers)})"
 
-    if match := re.match("(%[Yymd]){3}", date_format):
-        # Without separators, a missing digit would shift the other fields.
-        digit_count = 6 + 2 * match[0].count("Y")
-        value = rf"CASE WHEN regexp_matches({value}, '^\d{{{digit_count}}}') THEN {value} END"
+    value = _require_all_digits(value, date_format)
     if "%z" not in date_format.lower() and (offset := _find_literal_offset(date_format)):
         return f"TRY_CAST({parse_text(value)}::VARCHAR || '{offset}' AS {sql_type})"
     if "%Z" not in date_format:
@@ -224,6 +334,20 @@ def _parse_date_format(value: str, date_format: str, sql_type: str) -> str:
     instant = convert_local_time(f"make_timestamp(epoch_us({local_time}::TIMESTAMPTZ))", zone)
     is_unique = rf"if({zone} = '', regexp_matches({value}, 'UTC|GMT'), {instant} IS NOT NULL)"
     return f"CASE WHEN {is_unique} THEN {parse_text(value)} END"
+
+
+def _require_all_digits(value: str, date_format: str) -> str:
+    """In a `date_format` without separators, a missing digit would shift the other fields."""
+    if match := re.match("(%[Yymd]){3}", date_format):
+        digit_count = 6 + 2 * match[0].count("Y")
+        return rf"CASE WHEN regexp_matches({value}, '^\d{{{digit_count}}}') THEN {value} END"
+    return value
+
+
+def _normalize_time(value: str) -> str:
+    """Return SQL for `value` with its time of day in one of `_TIME_FORMATS`."""
+    value = rf"regexp_replace({value}, ',( \d\d?:)', '\1')"
+    return _trim_fraction(rf"regexp_replace({value}, '\pZ?([AaPp][Mm])$', ' \1')")
 
 
 def _trim_fraction(value: str) -> str:
