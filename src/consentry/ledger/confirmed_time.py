@@ -7,7 +7,7 @@ import asyncio
 import math
 from contextlib import suppress
 
-from consentry.model.errors import ConsentryError, UnavailableError
+from consentry.model.errors import ConsentryError
 from consentry.runtime.environment import Environment
 from consentry.transport.hedging import call_member
 from consentry.transport.interface import Request, Transport
@@ -49,17 +49,6 @@ class ConfirmedTime:
                 self._offset_seconds = max(await self._sample_offsets(peers))
                 self._sampled_at = get_loop_time()
         return get_loop_time() + self._offset_seconds >= time
-
-    async def read_peer_time(self, loop_time: float) -> float | None:
-        """Return the earliest time that a sampled member had at `loop_time`.
-
-        Return None if the roster has no other member. Raise `UnavailableError` if none answers.
-        """
-        if not (peers := self._list_peers()):
-            return None
-        if not (offsets := list(filter(math.isfinite, await self._sample_offsets(peers)))):
-            raise UnavailableError("no other member has reported its time")
-        return loop_time + min(offsets)
 
     def _list_peers(self) -> list[str]:
         environment = self._environment

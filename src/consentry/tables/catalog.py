@@ -7,7 +7,6 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from consentry.ledger.confirmed_time import CLOCK_SKEW_SECONDS_MAX
 from consentry.ledger.interface import Ledger, Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome, add_audit_listener
 from consentry.model.encoding import decode, encode
@@ -32,7 +31,6 @@ from consentry.tables.records import (
     SNAPSHOT_PREFIX,
     CatalogVersion,
     Snapshot,
-    TimeCorrection,
     decode_value,
 )
 from consentry.wire.records import (
@@ -44,6 +42,7 @@ from consentry.wire.records import (
 from consentry.wire.storage import TableInfo
 
 _SNAPSHOT_CACHE_SIZE = 256
+_VERSION_BATCH_SIZE = 500
 _BARRIER_COUNT_MAX = 1000
 _UNCONTENDED_ATTEMPTS_MAX = 3
 
@@ -88,60 +87,25 @@ class VersionedCatalog:
         key = get_sequence_key(CATALOG_PREFIX, number)
         return decode_value((await self._ledger.read([key]))[key], CatalogVersion)
 
-    async def list_versions_since(self, time: float) -> list[CatalogVersion]:
-        """Return the versions that have been current since `time`, ordered by number."""
-        ranges = await self.list_version_ranges(time)
-        versions = {version.number: version for item in ranges for version in item}
-        return [versions[number] for number in sorted(versions)]
-
-    async def list_version_ranges(self, time: float) -> list[list[CatalogVersion]]:
-        """Return each range of consecutive versions created since `time`, led by its predecessor.
-
-        There are several after a wrong clock or a lost version. The current version is in one.
-        """
-        current = await self.read_current()
-        versions = {version.number: version async for version in self.iter_versions(time)}
-        for correction in self.list_corrections(current, time):
-            _, version = await self.read_transition(correction.catalog_version)
-            versions[version.number] = version
-        ranges = []
-        for number in sorted(versions):
-            if number - 1 not in versions:
-                ranges.append([await self._read_predecessor(number)])
-            ranges[-1].append(versions[number])
-        return ranges if current.number in versions else [*ranges, [current]]
-
-    def list_corrections(self, version: CatalogVersion, time: float) -> tuple[TimeCorrection, ...]:
-        """Return those of the replacements since `time`.
-
-        A corrected time in the future does not count: the other members' clocks may be ahead.
-        """
-        end_time = self._environment.get_time() + CLOCK_SKEW_SECONDS_MAX
-        return tuple(
-            item
-            for item in version.time_corrections
-            if time <= item.recorded_time or time <= item.corrected_time <= end_time
-        )
-
-    async def read_transition(self, number: int) -> tuple[CatalogVersion, CatalogVersion]:
-        """Return the last surviving version before `number`, and the last one up to `number`."""
-        return await self._read_predecessor(number), await self._read_predecessor(number + 1)
-
-    async def _read_predecessor(self, number: int) -> CatalogVersion:
-        """Return the last version before `number` that was not lost with most disks."""
-        for earlier_number in reversed(range(1, number)):
+    async def read_surviving_version(self, number: int) -> CatalogVersion:
+        """Return the last version up to `number` that was not lost with most disks."""
+        for earlier_number in range(number, 0, -1):
             key = get_sequence_key(CATALOG_PREFIX, earlier_number)
             if record := (await self._ledger.read([key])).get(key):
                 return decode_value(record, CatalogVersion)
         return CatalogVersion()
 
-    async def iter_versions(self, start_time: float = 0.0) -> AsyncIterator[CatalogVersion]:
-        """Yield the versions that were created since `start_time`, oldest first."""
-        cursor = (start_time, "")
-        while records := await self._ledger.list_records(CATALOG_TOPIC, cursor=cursor):
-            for record in records:
+    async def iter_versions(
+        self, first_number: int, last_number: int
+    ) -> AsyncIterator[CatalogVersion]:
+        """Yield the surviving versions from `first_number` through `last_number`."""
+        numbers = range(first_number, last_number + 1)
+        for offset in range(0, len(numbers), _VERSION_BATCH_SIZE):
+            batch = numbers[offset : offset + _VERSION_BATCH_SIZE]
+            keys = [get_sequence_key(CATALOG_PREFIX, number) for number in batch]
+            records = await self._ledger.read(keys)
+            for record in filter(None, map(records.get, keys)):
                 yield decode_value(record, CatalogVersion)
-            cursor = (records[-1].time, records[-1].key)
 
     async def read_snapshots(self, snapshot_ids: Iterable[str]) -> list[Snapshot]:
         return list(await asyncio.gather(*map(self.read_snapshot, snapshot_ids)))

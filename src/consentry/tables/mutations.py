@@ -37,7 +37,7 @@ from consentry.tables.parts import PartStore
 from consentry.tables.purging import PurgedHistory, delete_history, record_purge
 from consentry.tables.records import CatalogVersion, Part, Snapshot
 from consentry.tables.removal import Removal, RowRemover
-from consentry.tables.retention import check_uploads
+from consentry.tables.retention import PartRetention
 from consentry.tables.staleness import check_expected_snapshot
 from consentry.wire.records import EventRecord
 from consentry.wire.storage import TableInfo
@@ -52,11 +52,17 @@ _Edit = Callable[[CatalogVersion, Snapshot], Awaitable[tuple[CatalogVersion, Sna
 
 class TableMutations:
     def __init__(
-        self, environment: Environment, catalog: VersionedCatalog, parts: PartStore, engine: Engine
+        self,
+        environment: Environment,
+        catalog: VersionedCatalog,
+        parts: PartStore,
+        retention: PartRetention,
+        engine: Engine,
     ) -> None:
         self._environment = environment
         self._catalog = catalog
         self._parts = parts
+        self._retention = retention
         self._engine = engine
         # By table, condition and the snapshot id of a refusal. Only the immediate retry of a stale
         # deletion reuses its parts, since a condition may depend on the time.
@@ -193,7 +199,7 @@ class TableMutations:
                 await self._apply_removal(user, version, base, removal), is_edited=True
             )
             return (
-                await record_purge(self._catalog, self._parts, version, snapshot)
+                await record_purge(self._catalog, self._parts, self._retention, version, snapshot)
                 if request.purge
                 else (version, snapshot)
             )
@@ -326,7 +332,7 @@ class TableMutations:
     async def _apply_removal(
         self, user: User, version: CatalogVersion, base: Snapshot, removal: Removal
     ) -> Snapshot:
-        await check_uploads(self._parts, version, removal.uploads, self._environment.get_time())
+        await self._retention.check_uploads(version, removal.uploads)
         is_unchanged = removal.loads == base.loads and removal.parts == base.parts
         removal_version = base.removal_version if is_unchanged else version.number + 1
         return self._derive_snapshot(
@@ -354,10 +360,9 @@ def _check_restorable(
     version: CatalogVersion, current: Snapshot, original: Snapshot, is_deleted: bool
 ) -> None:
     problem, replacement = None, original.table
-    times = {item.catalog_version: item.corrected_time for item in version.time_corrections}
     if current.is_edited:
         problem = "rows have been deleted or a column has been added since, which that would revert"
-    elif times.get(original.removal_version, replacement.loaded_at) <= version.retained_since:
+    elif version.retained_version_min >= max(original.removal_version, 1):
         problem = "the replaced data is older than the retention period"
     elif is_deleted:
         problem = "the replaced data has been deleted"

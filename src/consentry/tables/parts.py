@@ -57,7 +57,6 @@ class PartStore:
         self._environment = environment
         self._ledger = ledger
         self._blobs = blobs
-        self.confirmed_time = blobs.confirmed_time
         self._engine = engine
         self._catalog = catalog
         self._upkeep_slots = asyncio.Semaphore(_UPKEEP_TASKS_MAX)
@@ -162,18 +161,19 @@ class PartStore:
             records |= await self._ledger.read(keys[offset : offset + _READ_BATCH_SIZE])
         return records
 
-    def list_local_uploads(self) -> list[Upload]:
+    async def list_local_uploads(self) -> list[Upload]:
         """Return the undeleted parts that the local replica knows.
 
-        One whose own record is missing has only its blob and time.
+        One whose own record is lost has only its blob and time.
         """
         uploads = {}
         for record in self._ledger.list_open_local(BLOB_GROUP):
             if (live := decode_value(record, LiveBlob)).expires_at is None:
-                uploads[live.blob] = Upload(Part(live.blob, 0), (), record.time)
-        for record in self._ledger.list_open_local(PART_GROUP):
-            upload = decode_value(record, Upload)
-            uploads[upload.part.blob] = upload
+                upload = Upload(Part(live.blob, 0), (), record.time)
+                uploads[PART_PREFIX + live.blob.blob_id] = upload
+        records = {record.key: record for record in self._ledger.list_open_local(PART_GROUP)}
+        records |= await self._read_records(sorted(uploads.keys() - records.keys()))
+        uploads |= {key: decode_value(record, Upload) for key, record in records.items()}
         return list(uploads.values())
 
     async def delete(self, part: Part) -> None:

@@ -12,15 +12,14 @@ from itertools import pairwise
 from msgspec.structs import replace
 
 from consentry.contracts.validation import DURATION_SECONDS_MAX
-from consentry.ledger.confirmed_time import CLOCK_SKEW_SECONDS_MAX
 from consentry.runtime.tasks import gather_or_cancel
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.parts import PartStore, get_column_names
 from consentry.tables.records import CatalogVersion, Part, Purge, PurgeReference, Snapshot
-from consentry.tables.retention import SNAPSHOT_RETENTION_SECONDS, UPLOAD_LIFETIME_SECONDS
+from consentry.tables.retention import SNAPSHOT_RETENTION_HOURS, PartRetention
 
-# Retention, which runs four times a day, has deleted the parts that only older snapshots had.
-_HISTORY_SECONDS = SNAPSHOT_RETENTION_SECONDS + 2 * UPLOAD_LIFETIME_SECONDS
+# An escrow can keep a step or cells of a snapshot for their retention after the last run on it.
+_HISTORY_HOURS = SNAPSHOT_RETENTION_HOURS + DURATION_SECONDS_MAX // 3600 + 4 * 24
 _DELETION_BATCH_SIZE = 500
 
 
@@ -31,14 +30,20 @@ class PurgedHistory:
 
 
 async def record_purge(
-    catalog: VersionedCatalog, parts: PartStore, current: CatalogVersion, snapshot: Snapshot
+    catalog: VersionedCatalog,
+    parts: PartStore,
+    retention: PartRetention,
+    current: CatalogVersion,
+    snapshot: Snapshot,
 ) -> tuple[CatalogVersion, Snapshot]:
     """Return `current` and `snapshot`, which is about to succeed it, as those of a purge."""
     name, now = snapshot.table.name, snapshot.table.loaded_at
     column_sets, previous_id = {get_column_names(snapshot.table.columns)}, None
-    # `now` may be ahead, whereas retention advances `retained_since` only by a confirmed time.
-    last_retention_time = current.retained_since + SNAPSHOT_RETENTION_SECONDS
-    versions = await catalog.list_versions_since(min(now, last_retention_time) - _HISTORY_SECONDS)
+    first_number = min(
+        current.retained_version_min, await retention.find_version_number(current, _HISTORY_HOURS)
+    )
+    first_number = (await catalog.read_surviving_version(first_number)).number
+    versions = [item async for item in catalog.iter_versions(first_number, current.number)]
     for version in versions:
         snapshot_id = version.snapshot_ids.get(name)
         is_append = previous_id and version.event and version.event.details.get("mode") == "append"
@@ -48,20 +53,18 @@ async def record_purge(
                 continue
             column_sets.add(get_column_names(earlier.table.columns))
         previous_id = snapshot_id
-    column_sets |= await _find_lost_column_sets(catalog, parts, [*versions, current], name)
-    old = [
-        item
-        for item in current.purges
-        if await parts.confirmed_time.has_passed(item.time + 2 * UPLOAD_LIFETIME_SECONDS)
-    ]
+    column_sets |= await _find_lost_column_sets(
+        catalog, parts, [CatalogVersion(first_number), *versions], name
+    )
+    version_min = await retention.find_upload_version_min(current)
     reference = PurgeReference(current.number + 1, snapshot.table.snapshot_id, now)
+    earlier_purges = (item for item in current.purges if item.catalog_version > version_min)
     successor = replace(
-        current,
-        purges=(*(item for item in current.purges if item not in old), reference),
-        collected_until=max([current.collected_until, *(item.time for item in old)]),
+        current, purges=(*earlier_purges, reference), upload_version_min=version_min
     )
     return successor, replace(
-        snapshot, purge=Purge(column_sets=tuple(sorted(column_sets, key=sorted)))
+        snapshot,
+        purge=Purge(column_sets=tuple(sorted(column_sets, key=sorted)), first_version=first_number),
     )
 
 
@@ -112,16 +115,9 @@ async def delete_history(
     """Delete the parts that the purge in `snapshot`, which `version` has committed, covers."""
     assert snapshot.purge is not None
     name, kept_parts = snapshot.table.name, set(snapshot.parts)
-    # An escrow can keep a step or cells of a snapshot for their retention after the last run on it.
-    start_time = snapshot.table.loaded_at - _HISTORY_SECONDS - DURATION_SECONDS_MAX
-    if not await parts.confirmed_time.has_passed(snapshot.table.loaded_at - CLOCK_SKEW_SECONDS_MAX):
-        start_time = 0.0
-    versions = await catalog.list_versions_since(start_time)
-    versions += [await catalog.read_version(version.number - 1), version]  # Whatever their times
     table_names = {
         snapshot_id: table_name
-        for item in versions
-        if item.number <= version.number
+        async for item in catalog.iter_versions(snapshot.purge.first_version, version.number)
         for table_name, snapshot_id in item.snapshot_ids.items()
     }
     del table_names[snapshot.table.snapshot_id]

@@ -7,6 +7,7 @@
 | `part/<blob>`     | `Upload`; open until retention removes the part                   |
 | `snapshot/<id>`   | `Snapshot`                                                        |
 | `catalog/<n>`     | `CatalogVersion`; decided, then appended; topic `catalog`         |
+| `tick/<n>`        | `Tick`; decided at least an hour after tick n - 1                 |
 | `purge/<n>`       | Empty; open until the purge of catalog version n is complete      |
 | `contention/<id>` | Empty; a hint that a change was refused as stale repeatedly       |
 | `event/<change>`  | The `EventRecord` of a version; also its idempotency record       |
@@ -35,6 +36,7 @@ PART_GROUP = "parts"
 SNAPSHOT_PREFIX = "snapshot/"
 CATALOG_PREFIX = "catalog/"
 CATALOG_TOPIC = "catalog"
+TICK_PREFIX = "tick/"
 PURGE_PREFIX = "purge/"
 PURGE_GROUP = "purges"
 EVENT_PREFIX = "event/"
@@ -76,6 +78,7 @@ class Purge(Struct, frozen=True):
     parts: tuple[Part, ...] = ()
     snapshot_ids: tuple[str, ...] = ()
     column_sets: tuple[frozenset[str], ...] = ()  # The names that the table has had, in lower case
+    first_version: int = 0  # No node or escrow has rows that only lower catalog versions had
 
 
 class PurgeReference(Struct, frozen=True, array_like=True):
@@ -84,12 +87,11 @@ class PurgeReference(Struct, frozen=True, array_like=True):
     time: float
 
 
-class TimeCorrection(Struct, frozen=True, array_like=True):
-    """The time of a replacement, by this member's clock and by other members' later clocks."""
+class Tick(StoredValue, frozen=True):
+    """Identifies a `CatalogVersion` that was committed before this tick."""
 
     catalog_version: int
-    recorded_time: float
-    corrected_time: float
+    change_id: str
 
 
 class Snapshot(StoredValue, frozen=True):
@@ -110,18 +112,17 @@ class Snapshot(StoredValue, frozen=True):
 class CatalogVersion(StoredValue, frozen=True):
     number: int = 0
     snapshot_ids: dict[str, str] = {}  # By table name
-    # Retention or a purge may have deleted uploads up to this time, so no load may add one.
-    collected_until: float = 0.0
-    # Retention may have deleted the parts of snapshots that were replaced up to this time.
-    retained_since: float = 0.0
+    # Retention or a purge may have deleted the uploads of lower versions, so no load may add one.
+    upload_version_min: int = 0
+    # Retention may have deleted the parts that only lower versions have.
+    retained_version_min: int = 0
     restored_snapshot_ids: tuple[str, ...] = ()  # Within the retention period
     purges: tuple[PurgeReference, ...] = ()  # Those that may cover an upload that is still usable
     # By table name: the last version that dropped it or acknowledged a repeated load. Neither
     # leaves a new snapshot id, but both make earlier requests stale.
     barrier_versions: dict[str, int] = {}
-    time_corrections: tuple[TimeCorrection, ...] = ()  # Retention keeps their replaced parts
     change_id: str = ""
-    event: EventRecord | None = None  # None for retention, a time correction or a repeated load
+    event: EventRecord | None = None  # None for retention or a repeated load
 
 
 def decode_value(record: Record, value_type: type[ValueT]) -> ValueT:

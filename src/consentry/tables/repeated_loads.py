@@ -28,8 +28,8 @@ class RepeatedLoads:
         The latter include the user instead of the table, and their events lack `idempotency_key`.
         """
         if self._legacy_loaders is None:
-            loaders = set()
-            async for version in self._catalog.iter_versions():
+            loaders, current = set(), await self._catalog.read_current()
+            async for version in self._catalog.iter_versions(1, current.number):
                 if (event := version.event) is not None and event.kind == "table_load":
                     if "idempotency_key" in event.details:
                         break

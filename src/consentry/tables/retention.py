@@ -1,116 +1,147 @@
-"""Deletes the parts of old snapshots, and uploads that no load used."""
+"""Deletes the parts of old snapshots, and uploads that no load used. `Ticks` measures their age."""
 
 import asyncio
 from collections.abc import Iterable, Sequence
+from typing import NoReturn
 
 from msgspec.structs import replace
 
-from consentry.ledger.confirmed_time import CLOCK_SKEW_SECONDS_MAX
 from consentry.model.errors import ConflictError
 from consentry.runtime.environment import Environment
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.parts import PartStore
 from consentry.tables.records import CatalogVersion, Upload
+from consentry.tables.ticks import Ticks
 
 # A run pins a snapshot that is current, under a contract that is valid for at most 30 days.
-SNAPSHOT_RETENTION_SECONDS = 31 * 86400.0
+SNAPSHOT_RETENTION_HOURS = 31 * 24
 # A load may add only parts that were uploaded this recently.
-UPLOAD_LIFETIME_SECONDS = 2 * 86400.0
+UPLOAD_LIFETIME_HOURS = 2 * 24
 
 
-async def check_uploads(
-    parts: PartStore, current: CatalogVersion, uploads: Sequence[Upload], now: float
-) -> None:
-    """Raise `ConflictError` unless the successor of `current` may add `uploads` to a table."""
-    cutoff_time = max(current.collected_until, now - UPLOAD_LIFETIME_SECONDS)
-    # After a wrong clock, `current` may no longer describe the purge that has deleted a part.
-    undeleted_parts = set(await parts.select_undeleted([upload.part for upload in uploads]))
-    for upload in uploads:
-        if (
-            upload.uploaded_at <= cutoff_time
-            or upload.part not in undeleted_parts
-            or await parts.is_purged(current, upload)
+class PartRetention:
+    """An upload is as old as the successor of its `catalog_version`."""
+
+    def __init__(
+        self, environment: Environment, catalog: VersionedCatalog, parts: PartStore, ticks: Ticks
+    ) -> None:
+        self._environment = environment
+        self._catalog = catalog
+        self._parts = parts
+        self._ticks = ticks
+
+    async def commit_ticks(self) -> NoReturn:
+        await self._ticks.commit_periodically(self._ensure_version_after_uploads)
+
+    async def find_version_number(self, current: CatalogVersion, age_hours: int) -> int:
+        """Return the last version up to `current` that is provably `age_hours` old."""
+        return min(current.number, await self._ticks.find_version_number(age_hours))
+
+    async def find_upload_version_min(self, current: CatalogVersion) -> int:
+        """Return the lowest `Upload.catalog_version` that the successor of `current` may add."""
+        number = await self.find_version_number(current, UPLOAD_LIFETIME_HOURS)
+        return max(current.upload_version_min, number)
+
+    async def check_uploads(self, current: CatalogVersion, uploads: Sequence[Upload]) -> None:
+        """Raise `ConflictError` unless the successor of `current` may add `uploads` to a table."""
+        version_min = await self.find_upload_version_min(current)
+        undeleted_parts = set(await self._parts.select_undeleted([item.part for item in uploads]))
+        for upload in uploads:
+            if (
+                upload.catalog_version < version_min
+                or upload.part not in undeleted_parts
+                or await self._parts.is_purged(current, upload)
+            ):
+                raise ConflictError(
+                    f"part {upload.part.blob.blob_id} has expired, or was written before a purge. "
+                    "Nothing has changed; upload it again, or repeat the deletion"
+                )
+
+    async def delete_expired_parts(self) -> None:
+        """Delete the parts that no snapshot of the retention period contains."""
+        current = await self._catalog.publish_current()
+        # Older uploads had expired when the period began. The tick that began it may have read its
+        # version while the previous tick was the last, which adds one hour.
+        upload_age_hours = SNAPSHOT_RETENTION_HOURS + UPLOAD_LIFETIME_HOURS + 1
+        upload_version_min = await self.find_version_number(current, upload_age_hours)
+        start_number = await self.find_version_number(current, SNAPSHOT_RETENTION_HOURS)
+        candidates = {
+            upload.part.blob.blob_id: upload
+            for upload in await self._parts.list_local_uploads()
+            if upload.catalog_version < upload_version_min
+        }
+
+        async def create_successor(current: CatalogVersion) -> CatalogVersion:
+            first_number = max(current.retained_version_min, start_number)
+            first = await self._catalog.read_surviving_version(first_number)
+            expired_ids = set(first.restored_snapshot_ids)
+            successor = replace(
+                current,
+                upload_version_min=max(current.upload_version_min, upload_version_min),
+                retained_version_min=first_number,
+                restored_snapshot_ids=tuple(
+                    item for item in current.restored_snapshot_ids if item not in expired_ids
+                ),
+                event=None,
+            )
+            await self._exclude_retained(candidates, first, successor)
+            return successor
+
+        if candidates:
+            await create_successor(current)
+        if candidates:
+            # The deletion takes a turn in the version sequence. It thereby sees every earlier
+            # change and is seen by every later one, so it cannot delete a part of a current table.
+            await self._catalog.commit_change(self._environment.create_id(), create_successor)
+            for upload in candidates.values():
+                await self._parts.delete(upload.part)
+
+    async def _exclude_retained(
+        self, candidates: dict[str, Upload], first: CatalogVersion, last: CatalogVersion
+    ) -> None:
+        """Remove from `candidates` the parts of the versions from `first` to `last`.
+
+        Only the successor of `first` can have checked a candidate before it expired, and only an
+        undo adds one later. So no other manifest has to be read, unless a record is lost.
+        """
+        second_number = min(first.number + 1, last.number)
+        second = await self._catalog.read_surviving_version(second_number)
+        snapshot_ids = [key for item in (last, first, second) for key in item.snapshot_ids.values()]
+        if not (
+            await self._exclude_snapshots(candidates, [*snapshot_ids, *last.restored_snapshot_ids])
+            and second.number == second_number
+            and all(upload.columns for upload in candidates.values())
         ):
-            raise ConflictError(
-                f"part {upload.part.blob.blob_id} has expired, or was written before a purge. "
-                "Nothing has changed; upload it again, or repeat the deletion"
+            versions = self._catalog.iter_versions(first.number, last.number)
+            await self._exclude_snapshots(
+                candidates,
+                {key: None async for item in versions for key in item.snapshot_ids.values()},
             )
 
-
-async def delete_expired_parts(
-    environment: Environment, catalog: VersionedCatalog, parts: PartStore
-) -> None:
-    """Delete the parts that no snapshot of the retention period contains.
-
-    Such a snapshot consists of parts that were current when the period began, of parts that
-    were uploaded at most `UPLOAD_LIFETIME_SECONDS` before then, and of parts that undoing a
-    replacement restored. No other manifest has to be read, unless one of those is lost.
-    """
-    now = environment.get_time()
-    period_start = now - SNAPSHOT_RETENTION_SECONDS
-    uploads = [
-        upload
-        for upload in parts.list_local_uploads()
-        if upload.uploaded_at < period_start - UPLOAD_LIFETIME_SECONDS
-    ]
-
-    async def list_restored(version: CatalogVersion) -> tuple[str, ...]:
-        # A snapshot's time slightly precedes that of its version.
-        start = period_start - UPLOAD_LIFETIME_SECONDS
-
-        async def is_recent(snapshot_id: str) -> bool:
-            if (snapshot := await catalog.find_snapshot(snapshot_id)) is not None:
-                return snapshot.table.loaded_at > start
-            first, *_ = await catalog.list_versions_since(start)
-            return snapshot_id not in first.restored_snapshot_ids
-
-        return tuple([item for item in version.restored_snapshot_ids if await is_recent(item)])
-
-    async def exclude_snapshots(snapshot_ids: Iterable[str]) -> bool:
-        """Return False if one of the snapshots is lost."""
+    async def _exclude_snapshots(
+        self, candidates: dict[str, Upload], snapshot_ids: Iterable[str]
+    ) -> bool:
+        """Remove the snapshots' parts from `candidates`. Return False if a snapshot is lost."""
         is_complete = True
         for snapshot_id in dict.fromkeys(snapshot_ids):
             await asyncio.sleep(0)  # Local reads do not yield to the event loop
-            if (snapshot := await catalog.find_snapshot(snapshot_id)) is None:
+            snapshot = await self._catalog.find_snapshot(snapshot_id)
+            if snapshot is None or not snapshot.table.columns:
                 is_complete = False
             else:
-                blob_ids = {part.blob.blob_id for part in snapshot.parts}
-                uploads[:] = [item for item in uploads if item.part.blob.blob_id not in blob_ids]
-        return is_complete
+                for part in snapshot.parts:
+                    candidates.pop(part.blob.blob_id, None)
+        return is_complete or not candidates
 
-    async def exclude_referenced(version: CatalogVersion) -> None:
-        snapshot_ids = [*version.snapshot_ids.values(), *await list_restored(version)]
-        if not await exclude_snapshots(snapshot_ids) and uploads:
-            # Any snapshot of the period may have inherited parts from the lost one.
-            versions = await catalog.list_versions_since(period_start)
-            await exclude_snapshots(key for item in versions for key in item.snapshot_ids.values())
+    async def _ensure_version_after_uploads(self) -> CatalogVersion:
+        """Return the current version. If an upload has no later one to age with, commit one."""
+        current = await self._catalog.read_current()
+        uploads = await self._parts.list_local_uploads()
+        if all(upload.catalog_version < current.number for upload in uploads):
+            return current
 
-    async def exclude_current(current: CatalogVersion) -> None:
-        await exclude_referenced(current)
-        for correction in catalog.list_corrections(current, period_start):
-            for version in await catalog.read_transition(correction.catalog_version):
-                await exclude_referenced(version)
+        async def create_successor(current: CatalogVersion) -> CatalogVersion:
+            return replace(current, event=None)
 
-    async def create_successor(current: CatalogVersion) -> CatalogVersion:
-        await exclude_current(current)
-        times = [current.collected_until, *(upload.uploaded_at for upload in uploads)]
-        return replace(
-            current,
-            collected_until=max(times),
-            retained_since=max(current.retained_since, period_start),
-            restored_snapshot_ids=await list_restored(current),
-            time_corrections=catalog.list_corrections(current, period_start),
-            event=None,
-        )
-
-    await exclude_current(await catalog.publish_current())
-    if uploads:
-        for versions in await catalog.list_version_ranges(period_start):
-            for version in versions[:2]:  # The second has the parts of lost versions between them.
-                await exclude_referenced(version)
-    if uploads and await parts.confirmed_time.has_passed(now - CLOCK_SKEW_SECONDS_MAX):
-        # The deletion takes a turn in the version sequence. It thereby sees every earlier load and
-        # is seen by every later one, so a wrong clock cannot delete a part of a current table.
-        await catalog.commit_change(environment.create_id(), create_successor)
-        for upload in uploads:
-            await parts.delete(upload.part)
+        await self._catalog.commit_change(self._environment.create_id(), create_successor)
+        return await self._catalog.read_current()

@@ -14,7 +14,6 @@ from consentry.contracts.table_rules import (
     unite_columns,
 )
 from consentry.ir.plan import Column
-from consentry.ledger.confirmed_time import CLOCK_SKEW_SECONDS_MAX
 from consentry.ledger.interface import Ledger
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.encoding import compute_digest
@@ -37,9 +36,9 @@ from consentry.tables.parts import PartStore
 from consentry.tables.records import CatalogVersion, LoadSpan, Snapshot, Upload
 from consentry.tables.repeated_loads import RepeatedLoads
 from consentry.tables.replica import LostBlobError
-from consentry.tables.retention import check_uploads, delete_expired_parts
+from consentry.tables.retention import PartRetention
 from consentry.tables.staleness import check_expected_snapshot, get_snapshot_id
-from consentry.tables.time_corrections import correct_replacement_time
+from consentry.tables.ticks import Ticks
 from consentry.wire.records import EventRecord
 from consentry.wire.storage import TableInfo
 from consentry.workers.interface import Engine
@@ -58,12 +57,17 @@ class TableStore:
         self._catalog = VersionedCatalog(environment, ledger)
         self._parts = PartStore(environment, ledger, blobs, engine, self._catalog)
         self._repeated_loads = RepeatedLoads(ledger, self._catalog, self._parts)
-        self.upkeep = TableMutations(environment, self._catalog, self._parts, engine)
+        ticks = Ticks(environment, ledger)
+        self._retention = PartRetention(environment, self._catalog, self._parts, ticks)
+        self.upkeep = TableMutations(
+            environment, self._catalog, self._parts, self._retention, engine
+        )
         self._listing: tuple[int, dict[str, TableInfo]] = (0, {})  # With its version number
         self._tasks = TaskSet()
 
     def start(self) -> None:
         """Start the periodic retention. The ledger must be active."""
+        self._tasks.start(self._retention.commit_ticks())
         self._tasks.start(self.apply_retention())
         self._tasks.start_periodic(RETENTION_INTERVAL_SECONDS, self.apply_retention)
 
@@ -132,7 +136,7 @@ class TableStore:
                 await check_expected_snapshot(
                     self._catalog, current, name, request.expected_snapshot_id
                 )
-            await check_uploads(self._parts, current, uploads, self._environment.get_time())
+            await self._retention.check_uploads(current, uploads)
             if len(current.snapshot_ids.keys() | {name}) > TABLE_COUNT_MAX:
                 raise InvalidRequestError(f"a member has at most {TABLE_COUNT_MAX} tables")
             snapshot_id = await self._create_snapshot(user, current, name, request.mode, uploads)
@@ -144,7 +148,6 @@ class TableStore:
 
         change_id, *other_ids = await self._repeated_loads.list_change_ids(name, request)
         check_repetition = partial(self._repeated_loads.check_repetition, details, uploads)
-        start_time = self._environment.get_time()
         recorded = await self._catalog.commit_change(
             change_id,
             create_successor,
@@ -153,16 +156,7 @@ class TableStore:
             other_ids,
             request.expected_snapshot_id,
         )
-        snapshot = await self._catalog.read_snapshot(recorded["snapshot_id"])
-        # A repeated load returns the snapshot of the first.
-        is_new = abs(snapshot.table.loaded_at - start_time) < CLOCK_SKEW_SECONDS_MAX / 2
-        if is_new and snapshot.replaced_snapshot_id is not None:
-            self._tasks.start(
-                correct_replacement_time(
-                    self._environment, self._catalog, self._parts.confirmed_time, snapshot
-                )
-            )
-        return snapshot.table
+        return (await self._catalog.read_snapshot(recorded["snapshot_id"])).table
 
     async def drop_table(
         self,
@@ -200,7 +194,7 @@ class TableStore:
         )
 
     async def apply_retention(self) -> None:
-        await delete_expired_parts(self._environment, self._catalog, self._parts)
+        await self._retention.delete_expired_parts()
 
     async def _create_snapshot(
         self,

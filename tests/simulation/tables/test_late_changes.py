@@ -419,11 +419,11 @@ def test_appends_at_another_node_do_not_starve_a_slow_purge(
 ):
     async def run_scenario(machines):
         catalog = machines[0].tables._catalog
-        list_versions_since = catalog.list_versions_since
+        read_surviving_version = catalog.read_surviving_version
 
-        async def list_versions_slowly(time):
+        async def read_version_slowly(number):
             await asyncio.sleep(delay_seconds)  # Models a long history on a busy node
-            return await list_versions_since(time)
+            return await read_surviving_version(number)
 
         async def append_rows():
             while True:
@@ -432,7 +432,7 @@ def test_appends_at_another_node_do_not_starve_a_slow_purge(
 
         expected_id, change = (await machines[0].load({"id": [1]})).snapshot_id, None
         loader = asyncio.ensure_future(append_rows())
-        with mock.patch.object(catalog, "list_versions_since", list_versions_slowly):
+        with mock.patch.object(catalog, "read_surviving_version", read_version_slowly):
             try:
                 async with asyncio.timeout(timeout_seconds):
                     while change is None:
@@ -454,18 +454,18 @@ def test_appends_at_another_node_do_not_starve_a_slow_purge(
 def test_purge_that_hangs_delays_appends_at_another_node_for_a_limited_time(simulate):
     async def run_scenario(machines):
         catalog, is_hung = machines[0].tables._catalog, asyncio.Event()
-        list_versions_since, appended_tables = catalog.list_versions_since, []
+        read_surviving_version, appended_tables = catalog.read_surviving_version, []
 
-        async def lose_first_attempt_and_hang(time):
+        async def lose_first_attempt_and_hang(number):
             if appended_tables:
                 is_hung.set()
                 await asyncio.Event().wait()
             await asyncio.sleep(3)
             appended_tables.append(await machines[2].load({"id": [2]}))
-            return await list_versions_since(time)
+            return await read_surviving_version(number)
 
         expected_id = (await machines[0].load({"id": [1]})).snapshot_id
-        with mock.patch.object(catalog, "list_versions_since", lose_first_attempt_and_hang):
+        with mock.patch.object(catalog, "read_surviving_version", lose_first_attempt_and_hang):
             purge = asyncio.ensure_future(
                 delete_rows(machines[0], "id = 1", purge=True, expected_snapshot_id=expected_id)
             )

@@ -10,8 +10,8 @@ from consentry.model.errors import NotFoundError, StaleRequestError
 from consentry.runtime.cache import LruCache
 from consentry.tables.records import PART_PREFIX, SNAPSHOT_PREFIX
 from tests.simulation.tables.test_late_changes import ADMIN, NAME
-from tests.simulation.tables.test_store import advance_clocks
 from tests.simulation.tables.test_upkeep import delete_rows
+from tests.support.simulator.table_cluster import advance_time
 
 
 async def lose_snapshot(machines, change_table):
@@ -106,10 +106,10 @@ def test_retention_continues_despite_a_lost_snapshot(simulate, lost_change):
             return (await first.tables.upkeep.undo_load(ADMIN, NAME, table.snapshot_id)).table
 
         await lose_snapshot(machines, change_table)
-        advance_clocks(machines, 20)
+        await advance_time(machines, 20)
         retained = await first.load({"id": [4]}, "replace")
         await first.load({"id": [5]}, "replace")
-        advance_clocks(machines, 20)
+        await advance_time(machines, 20)
         assert old_files <= set(machines[2].list_files())
         await first.tables.apply_retention()
         await asyncio.sleep(30)
@@ -180,12 +180,12 @@ def test_part_whose_record_is_lost_is_still_deleted(simulate, is_purged):
         await machine.load({"id": [1, 2]})
         (blob_id,) = machine.list_files()
         await lose_records(machine, [PART_PREFIX + blob_id])
-        advance_clocks(machines, 40)
+        await advance_time(machines, 40)
         await machine.tables.apply_retention()
         assert await machine.read_values() == [1, 2]
         await delete_rows(machine, "id = 1", purge=is_purged)
         if not is_purged:
-            advance_clocks(machines, 40)
+            await advance_time(machines, 40)
             await machine.tables.apply_retention()
         assert blob_id not in machine.list_files()
 

@@ -1,4 +1,4 @@
-"""A change under a clock that is behind is dated by another member's time."""
+"""A change under a clock that is behind does not shorten the retention of what it removes."""
 
 import asyncio
 
@@ -9,13 +9,9 @@ from tests.simulation.tables.test_confirmed_time import jump_clocks, run_with_pe
 from tests.simulation.tables.test_late_changes import ADMIN, NAME
 
 pytestmark = pytest.mark.usefixtures("simulate")  # Runs file operations without threads
-LACKS_CORRECTION = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no peer is asked")
 
 
-@pytest.mark.parametrize(
-    "change",
-    ["replacement", *(pytest.param(name, marks=LACKS_CORRECTION) for name in ("drop", "deletion"))],
-)
+@pytest.mark.parametrize("change", ["replacement", "drop", "deletion"])
 def test_change_under_a_clock_that_is_behind_retains_the_removed_parts(tmp_path, change):
     async def run_scenario(machine, peer):
         table = await machine.load({"id": [1]})

@@ -20,16 +20,11 @@ from consentry.model.identity import User
 from consentry.model.part_files import CorruptPartError
 from consentry.tables import parquet_tasks
 from consentry.wire.records import AUDIT_TOPIC, EventRecord
-from tests.support.simulator.table_cluster import ADMIN, DAY_SECONDS, iter_chunks
+from tests.support.simulator.table_cluster import ADMIN, advance_time, iter_chunks
 
 
 async def list_events(machine):
     return [decode(r.value, EventRecord) for r in await machine.ledger.list_records(AUDIT_TOPIC)]
-
-
-def advance_clocks(machines, day_count):
-    for machine in machines:
-        machine.clock_offset += day_count * DAY_SECONDS
 
 
 def test_append_replace_and_drop_keep_pinned_snapshots_readable(simulate):
@@ -205,13 +200,13 @@ def test_retention_counts_from_when_a_snapshot_was_superseded(simulate):
     async def run_scenario(machines):
         old = await machines[0].load({"id": [1]})
         await machines[0].upload({"id": [99]})
-        advance_clocks(machines, 100)
+        await advance_time(machines, 100)
         await machines[0].load({"id": [2]}, "replace")
-        advance_clocks(machines, 30.5)
+        await advance_time(machines, 30.5)
         await machines[0].tables.apply_retention()
         assert await machines[1].read_values(old.snapshot_id) == [1]
         assert len(machines[0].list_files()) == 2
-        advance_clocks(machines, 100)
+        await advance_time(machines, 100)
         await machines[0].tables.apply_retention()
         await asyncio.sleep(10)
         with pytest.raises(RefusedError, match="no longer stores"):
@@ -222,12 +217,12 @@ def test_retention_counts_from_when_a_snapshot_was_superseded(simulate):
     simulate(run_scenario, node_count=3)
 
 
-def test_clock_jump_cannot_delete_a_part_of_a_current_table(simulate):
+def test_retention_deletes_an_unused_upload_and_no_part_of_a_current_table(simulate):
     async def run_scenario(machines):
         await machines[0].load({"id": [1]})
         part_id = await machines[0].upload({"id": [2]})
         await asyncio.sleep(1)
-        advance_clocks(machines[1:2], 1000)
+        await advance_time(machines[1:2], 1000)
         await machines[1].tables.apply_retention()
         with pytest.raises(ConflictError, match="upload it again"):
             await machines[0].tables.load_table(ADMIN, "transfers", LoadRequest((part_id,)))

@@ -8,8 +8,8 @@ from consentry.contracts.table_rules import ColumnRequest, DeletionRequest, Load
 from consentry.model.errors import ConflictError, InvalidRequestError, NotFoundError, RefusedError
 from consentry.tables import mutation_tasks as upkeep_tasks
 from consentry.tables import store
-from tests.simulation.tables.test_store import advance_clocks, list_events
-from tests.support.simulator.table_cluster import ADMIN
+from tests.simulation.tables.test_store import list_events
+from tests.support.simulator.table_cluster import ADMIN, advance_time
 
 
 async def delete_rows(machine, where, **options):
@@ -133,7 +133,7 @@ def test_purge_names_a_snapshot_whose_copies_outlast_its_parts(simulate):
 def test_undone_replacement_restores_parts_and_renews_their_retention(simulate):
     async def run_scenario(machines):
         await machines[0].load({"id": [1]})
-        advance_clocks(machines, 10)
+        await advance_time(machines, 10)
         replacement = await machines[0].load({"id": ["x"]}, "replace")
         later = await machines[0].load({"id": ["y"]}, idempotency_key="later")
         with pytest.raises(ConflictError, match="undone first"):
@@ -141,14 +141,14 @@ def test_undone_replacement_restores_parts_and_renews_their_retention(simulate):
         assert await undo_load(machines[1], later) == await undo_load(machines[2], later)
         with pytest.raises(ConflictError, match="use a new key"):
             await machines[0].load({"id": ["y"]}, idempotency_key="later")
-        advance_clocks(machines, 20)
+        await advance_time(machines, 20)
         restored = (await undo_load(machines[1], replacement)).table
         last = await machines[0].load({"id": [2]}, "replace")
         await asyncio.sleep(2)  # Retention lists the uploads of the local replica.
-        advance_clocks(machines, 20)
+        await advance_time(machines, 20)
         await machines[2].tables.apply_retention()
         assert await machines[2].read_values(restored.snapshot_id) == [1]
-        advance_clocks(machines, 20)
+        await advance_time(machines, 20)
         await machines[2].tables.apply_retention()
         with pytest.raises(RefusedError):
             await machines[2].read_values(restored.snapshot_id)

@@ -1,14 +1,13 @@
 """A table change under a wrong clock does not shorten the retention of other snapshots."""
 
 import asyncio
-from unittest import mock
 
 import pytest
 
 from consentry.contracts.table_rules import DeletionRequest, LoadRequest
 from consentry.model.errors import ConflictError
 from tests.simulation.tables.test_late_changes import ADMIN, NAME
-from tests.simulation.tables.test_store import advance_clocks
+from tests.support.simulator.table_cluster import advance_clocks, advance_time
 
 
 @pytest.mark.parametrize(
@@ -24,7 +23,7 @@ def test_replaced_parts_are_kept_for_the_retention_period(simulate, is_before_lo
             advance_clocks(machines, -offset_days)
 
         async def list_files_after(day_count):
-            advance_clocks(machines, day_count)
+            await advance_time(machines, day_count)
             await machine.tables.apply_retention()
             await asyncio.sleep(30)
             return set(machine.list_files())
@@ -34,7 +33,7 @@ def test_replaced_parts_are_kept_for_the_retention_period(simulate, is_before_lo
         other_files = set(machine.list_files())
         await machine.load({"id": [1]})
         replaced_files = set(machine.list_files()) - other_files
-        advance_clocks(machines, 36)
+        await advance_time(machines, 36)
         await machine.load({"id": [2]}, "replace")
         if not is_before_load:
             await load_under_wrong_clock()
@@ -68,9 +67,8 @@ def test_purge_under_a_clock_that_is_ahead_affects_only_its_table(simulate):
         expected_files = machine.list_files()
         purged = [await machine.load({name: [1]}, "replace", name="other") for name in ("a", "id")]
         advance_clocks(machines, 100)
-        with mock.patch.object(machine.blobs.confirmed_time, "has_passed", return_value=False):
-            _, number = await upkeep.delete_rows(ADMIN, "other", DeletionRequest("true", True))
-            _, history = await upkeep.delete_purged_parts(number)
+        _, number = await upkeep.delete_rows(ADMIN, "other", DeletionRequest("true", True))
+        _, history = await upkeep.delete_purged_parts(number)
         assert machine.list_files() == expected_files
         advance_clocks(machines, -100)
         later = await machine.load({"id": [3]}, "replace")
@@ -86,10 +84,9 @@ def test_purges_under_a_clock_that_is_ahead_prevent_no_later_load(simulate):
     async def run_scenario(machines):
         (machine,) = machines
         await machine.load({"id": [1]})
-        with mock.patch.object(machine.blobs.confirmed_time, "has_passed", return_value=False):
-            for day_count in (95, 5):
-                advance_clocks(machines, day_count)
-                await machine.tables.upkeep.delete_rows(ADMIN, NAME, DeletionRequest("true", True))
+        for day_count in (95, 5):
+            advance_clocks(machines, day_count)
+            await machine.tables.upkeep.delete_rows(ADMIN, NAME, DeletionRequest("true", True))
         advance_clocks(machines, -100)
         assert (await machine.load({"id": [2]})).row_count == 1
 
@@ -113,7 +110,7 @@ def test_load_refuses_a_part_purged_under_a_clock_that_is_behind(simulate, node_
         advance_clocks(machines, -5)
         await purge_table(machine, "purged")
         advance_clocks(machines, 5)
-        await purge_table(machine, "other")  # Expires the reference to the first purge
+        await purge_table(machine, "other")
         intact_id = await machine.upload({"id": [4]})
         with pytest.raises(ConflictError, match=deleted_id):
             await tables.load_table(ADMIN, NAME, LoadRequest((intact_id, deleted_id), mode))
@@ -133,8 +130,7 @@ def test_purge_under_a_clock_that_is_ahead_covers_uploads_with_earlier_columns(s
         await machine.upload({"id": [2]})
         await machine.load({"fee": [1]}, "replace", name="purged")
         advance_clocks(machines, 50)
-        with mock.patch.object(machine.blobs.confirmed_time, "has_passed", return_value=False):
-            await purge_table(machine, "purged")
+        await purge_table(machine, "purged")
         advance_clocks(machines, -50)
         assert machine.list_files() == expected_files
         await machine.tables.load_table(ADMIN, "other", LoadRequest((unrelated_id,), "append"))
@@ -172,7 +168,6 @@ def test_deletion_uses_the_member_time_and_not_the_system_clock(simulate, expres
     simulate(run_scenario, node_count=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other member reports its time")
 def test_replacement_under_a_clock_that_is_behind_keeps_the_replaced_parts(simulate):
     async def run_scenario(machines):
         (machine,) = machines

@@ -8,9 +8,12 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from consentry.contracts.table_rules import LoadRequest
+from consentry.ledger.interface import Record
 from consentry.model.identity import User
 from consentry.tables.blobs import ReplicatedBlobStore
+from consentry.tables.records import TICK_PREFIX
 from consentry.tables.store import TableStore
+from consentry.wire.records import get_sequence_key
 from consentry.workers.database import open_cursor
 from consentry.workers.part_file_system import format_relation, mount_parts
 from tests.support.simulator.world import Machine
@@ -77,6 +80,24 @@ class StorageMachine(Machine):
         self.boot()
         await self.ledger.wait_until_active()
         await asyncio.sleep(0)
+
+
+def advance_clocks(machines, day_count):
+    """Set the wall clocks. No time elapses."""
+    for machine in machines:
+        machine.clock_offset += day_count * DAY_SECONDS
+
+
+async def advance_time(machines, day_count):
+    """Set the wall clocks, and commit the ticks of `day_count` days at the first machine."""
+    advance_clocks(machines, day_count)
+    ledger, retention = machines[0].ledger, machines[0].tables._retention
+    first_number = await retention._ticks.read_last_number() + 1
+    await retention._ticks.commit_tick(first_number, retention._ensure_version_after_uploads)
+    numbers = range(first_number, first_number + round(day_count * 24))
+    keys = [get_sequence_key(TICK_PREFIX, number) for number in numbers]
+    first = ledger.get_local(keys[0])
+    await ledger.append([Record(key, first.value, first.time) for key in keys])
 
 
 async def iter_chunks(data):
