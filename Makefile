@@ -25,7 +25,7 @@ test-memory: $(INSTALLED)
 	CONSENTRY_TPCH_SCALE=1.5 CONSENTRY_TPCH_NODES=5 \
 		$(BIN)/pytest -q tests/integration/analyses/test_tpch.py -k little_memory
 	$(BIN)/python -m bench.reference local --cache $(BENCH_CACHE) --scale 0.1 --node-memory-mib 95 \
-		--passes widest,join --analyses all --fault-share 0 --require-delivery
+		--id-form integer --passes widest,join --analyses all --fault-share 0 --require-delivery
 
 lint: $(INSTALLED)
 	$(BIN)/ruff check .

@@ -1,9 +1,10 @@
-"""Attributes the CPU time of a local alliance to the kinds of its processes."""
+"""Attributes the CPU time of a local alliance to the roles of its processes."""
 
 import asyncio
 from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import psutil
 
@@ -13,27 +14,34 @@ from consentry.devtools.processes import find_processes
 _SETTLE_SECONDS = 1.0
 
 
+class ProcessTime(NamedTuple):
+    role: str
+    name: str
+    seconds: float
+
+
 @dataclass(frozen=True)
 class CpuSample:
-    seconds: dict[tuple[str, str], float]  # By kind and process name
+    processes: dict[int, ProcessTime]  # By pid
     total_seconds: float  # Includes the processes that have exited
 
 
 def sample_cpu(alliance: LocalAlliance) -> CpuSample:
-    """Read every process's counters. A worker's kind is its role, such as `sender`."""
+    """Read every process's counters. A worker's role, such as `sender`, is its process name."""
     node_names = {node.pid: str(node) for node in alliance.nodes}
-    seconds = {}
+    processes = {}
     total_seconds = 0.0
     for process in find_processes(alliance.directory):
-        with suppress(psutil.NoSuchProcess):
+        with suppress(psutil.NoSuchProcess, FileNotFoundError), process.oneshot():
             name, times = process.name(), process.cpu_times()
+            seconds = times.user + times.system
             if process.pid in node_names:
-                key = ("node", node_names[process.pid])
+                processes[process.pid] = ProcessTime("node", node_names[process.pid], seconds)
             else:
-                key = ("template" if name.startswith("python") else name, f"{name}/{process.pid}")
-            seconds[key] = times.user + times.system
-            total_seconds += seconds[key] + times.children_user + times.children_system
-    return CpuSample(seconds, total_seconds)
+                role = "fork_server" if name.startswith("python") else name
+                processes[process.pid] = ProcessTime(role, f"{name}/{process.pid}", seconds)
+            total_seconds += seconds + times.children_user + times.children_system
+    return CpuSample(processes, total_seconds)
 
 
 async def sample_settled_cpu(alliance: LocalAlliance) -> CpuSample:
@@ -43,19 +51,23 @@ async def sample_settled_cpu(alliance: LocalAlliance) -> CpuSample:
 
 
 def compute_ms_per_analysis(before: CpuSample, after: CpuSample, count: int) -> dict[str, float]:
-    """Return CPU time per kind. A worker that is gone in `after` counts as `exited`."""
+    """Return CPU time per role. A worker that is gone in `after` counts as `exited`."""
     seconds: Counter[str] = Counter()
-    for (kind, _), increase in _compute_increases(before, after).items():
-        seconds[kind] += increase
+    for increase in compute_increases(before, after):
+        seconds[increase.role] += increase.seconds
     seconds["exited"] = after.total_seconds - before.total_seconds - seconds.total()
-    return {kind: round(1000 * total / count, 1) for kind, total in seconds.most_common()}
+    return {role: round(1000 * total / count, 1) for role, total in seconds.most_common()}
 
 
 def find_busiest_processes(before: CpuSample, after: CpuSample, count: int) -> dict[str, float]:
     """Return the CPU seconds of the `count` processes that used the most."""
-    increases = _compute_increases(before, after)
-    return {name: seconds for (_, name), seconds in increases.most_common(count)}
+    seconds = Counter({item.name: item.seconds for item in compute_increases(before, after)})
+    return dict(seconds.most_common(count))
 
 
-def _compute_increases(before: CpuSample, after: CpuSample) -> Counter[tuple[str, str]]:
-    return Counter({key: now - before.seconds.get(key, 0) for key, now in after.seconds.items()})
+def compute_increases(before: CpuSample, after: CpuSample) -> list[ProcessTime]:
+    earlier_seconds = {pid: process.seconds for pid, process in before.processes.items()}
+    return [
+        process._replace(seconds=process.seconds - earlier_seconds.get(pid, 0))
+        for pid, process in after.processes.items()
+    ]

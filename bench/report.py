@@ -5,9 +5,10 @@ import sys
 import time
 from collections.abc import Iterable, Sequence
 from itertools import pairwise
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
-from consentry.wire.views import AuditRecord
+if TYPE_CHECKING:  # Its module differs between the releases that `bench.reference` measures.
+    from consentry.wire.views import AuditRecord
 
 Report = dict[str, Any]
 
@@ -52,7 +53,7 @@ def summarize_cost(analysis_count: int, cpu_seconds: float, wall_seconds: float)
     }
 
 
-def count_released_bytes(releases: Iterable[AuditRecord]) -> int:
+def count_released_bytes(releases: Iterable["AuditRecord"]) -> int:
     return sum(release.byte_count or 0 for release in releases)
 
 

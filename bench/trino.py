@@ -6,7 +6,6 @@ import subprocess
 import tempfile
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import ExitStack, closing, contextmanager
-from datetime import date, datetime
 from http.client import HTTPConnection
 from pathlib import Path
 from typing import Any
@@ -16,6 +15,7 @@ import duckdb
 import psutil
 import pyarrow as pa
 
+from bench.literals import inline_parameters
 from consentry.devtools.ports import allocate_ports
 from consentry.devtools.processes import wait_until
 
@@ -112,14 +112,13 @@ class TrinoServer:
 
     def run_contract(self, contract: Mapping[str, Any]) -> pa.Table:
         """Run the contract's SQL, with its parameters as literals and its owners as a filter."""
-        owners = _format_literal(contract["owners"])
         sql = re.sub(
             r"\balliance\.(\w+)",
-            rf"(SELECT *, owner AS _owner FROM \1 WHERE owner IN {owners})",
+            r"(SELECT *, owner AS _owner FROM \1 WHERE owner IN $_owners)",
             contract["sql"],
         )
-        parameters = contract["parameters"]
-        return self.execute(re.sub(r"\$(\w+)", lambda m: _format_literal(parameters[m[1]]), sql))
+        parameters = {**contract["parameters"], "_owners": contract["owners"]}
+        return self.execute(inline_parameters(sql, parameters))
 
     def execute(self, sql: str) -> pa.Table:
         """Return the rows of `sql`. Decimals, dates and timestamps are strings, as Trino sends."""
@@ -141,17 +140,6 @@ class TrinoServer:
                     break
                 connection.request("GET", urlsplit(page["nextUri"]).path, headers=headers)
         return pa.table({name: [row[i] for row in rows] for i, name in enumerate(names)})
-
-
-def _format_literal(value: object) -> str:
-    match value:
-        case list():
-            return f"({', '.join(map(_format_literal, value))})"
-        case datetime():
-            return f"TIMESTAMP '{value}'"
-        case date():
-            return f"DATE '{value}'"
-    return repr(value)
 
 
 @contextmanager

@@ -4,42 +4,34 @@ The interpreter selects the release under test: nodes and clients come from its 
 """
 
 import asyncio
-import fcntl
 import json
 import os
-import shutil
-import subprocess
-import sys
-import tempfile
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack
-from dataclasses import fields
+from dataclasses import fields, replace
 from pathlib import Path
 from typing import Any, get_args
 
 import click
 import yaml
 
-from bench.process import prepare_process, run_unless_terminated
+from bench.process import prepare_process
 from bench.reference import host
 from bench.reference.check import check_pass
 from bench.reference.comparison import compare_passes
 from bench.reference.dataset import Dataset, IdForm
-from bench.reference.driver import PASS_KINDS, Load, run_pass
+from bench.reference.driver import PASS_KINDS, Load
 from bench.reference.faults import FAULT_KINDS
+from bench.reference.local import Scenario, run_and_log_pass, run_scenario
+from bench.reference.measurements import MEASUREMENTS, CheckedPass
 from bench.reference.records import list_pass_paths, read_pass, read_usage
 from bench.reference.report import BANK_MBIT_S, summarize_pass, summarize_revocations
 from bench.reference.trino_replay import replay_passes
 from bench.reference.workload import select_templates
-from bench.report import Report, format_report, log_progress
+from bench.report import Report, format_report
 from consentry.devtools.alliance import LocalAlliance
-from consentry.devtools.layout import LOCAL_HOST
 
 Decorator = Callable[[Callable[..., Any]], Callable[..., Any]]
 
-_NAMESPACE_VARIABLE = "CONSENTRY_BENCH_NAMESPACE"
-_NODE_MEMORY_MIB = 4096  # At scale 1
-_NODE_MEMORY_MIB_MIN = 400
 _path = click.Path(resolve_path=True, path_type=Path)
 
 
@@ -80,7 +72,7 @@ def _parse_node_faults(_context: click.Context, _option: click.Parameter, texts:
 def _create_dataset_options(scale: float) -> Decorator:
     return _combine(
         click.option("--scale", default=scale, help="1 is 360 million transactions."),
-        click.option("--id-form", type=click.Choice(get_args(IdForm)), default="integer"),
+        click.option("--id-form", type=click.Choice(get_args(IdForm)), default=Dataset().id_form),
         click.option("--banks", "bank_count", type=click.IntRange(3, 99), default=40),
         click.option("--nodes-per-bank", type=click.Choice([1, 3, 5]), default=5),
     )
@@ -105,8 +97,26 @@ def _create_load_options(analyses: str) -> Decorator:
         click.option("--seed", default=1, help="Of the analyses, and of `local`'s faults."),
         click.option("--wave", "wave_size", default=300),
         click.option("--revocations", "revocation_count", default=5, help="Per `revocation` pass."),
-        click.option("--rate", default=1.0, help="Steady arrivals per second."),
-        click.option("--steady-seconds", default=100.0),
+        click.option("--rate", default=1.0, help="Arrivals per second, of `steady` and `lookup`."),
+        click.option("--duration-seconds", default=100.0, help="Of their arrivals."),
+        click.option(
+            "--literal-share",
+            type=click.FloatRange(0, 1),
+            default=0.5,
+            help="Of the analyses have their values in the SQL.",
+        ),
+        click.option(
+            "--owners",
+            "owner_count",
+            type=click.IntRange(1),
+            help="Run lookups and sequential passes over this many of the largest banks.",
+        ),
+        click.option(
+            "--background/--no-background",
+            "has_background",
+            default=True,
+            help="Appends and revocations during each pass.",
+        ),
         click.option("--timeout-seconds", default=300.0, help="Of one analysis."),
         click.option("--policy-fields", type=yaml.safe_load, default="{}", help="YAML mapping."),
         click.option("--contract-fields", type=yaml.safe_load, default="{}", help="YAML mapping."),
@@ -120,6 +130,11 @@ _cache = click.option(
     required=True,
     help="Holds the generated tables and the expected results. Runs can share it.",
 )
+_local_options = _combine(
+    _cache,
+    click.option("--output", type=_path, help="Keep the passes and the nodes' logs here."),
+    click.option("--store", "store_name", default="default", help="Another name loads anew."),
+)
 _threads = click.option(
     "--threads",
     "thread_count",
@@ -130,8 +145,8 @@ _limit_options = _combine(
     click.option(
         "--node-memory-mib", type=int, help="Default: 4096 times the scale, at least 400."
     ),
-    click.option("--node-threads", default=8, help="Threads per job."),
-    click.option("--node-jobs", default=2),
+    click.option("--node-threads", default=host.NODE_THREAD_COUNT, help="Threads per job."),
+    click.option("--node-jobs", default=host.NODE_JOB_COUNT),
 )
 _fault_options = _combine(
     click.option("--fault-share", default=0.01, help="Of the nodes are faulty at any time."),
@@ -153,22 +168,26 @@ _fault_options = _combine(
 _report_options = _combine(
     click.option("--check-every", "stride", default=1, help="Check each Nth result; 0 for none."),
     click.option("--by-analysis", "is_detailed", is_flag=True),
+    click.option(
+        "--show-held-out",
+        "shows_held_out",
+        is_flag=True,
+        help="Name the held-out analyses. Not while tuning.",
+    ),
     click.option("--json", "is_json", is_flag=True, help="One line per pass."),
     click.option("--require-delivery", is_flag=True, help="Fail if an analysis has no result."),
 )
 
 
 def _pop_load(options: dict[str, Any]) -> Load:
-    return Load(**{field.name: options.pop(field.name) for field in fields(Load)})
+    return Load(
+        **{item.name: options.pop(item.name) for item in fields(Load) if item.name in options}
+    )
 
 
 def _pop_limits(options: dict[str, Any], dataset: Dataset) -> dict[str, int]:
-    scaled_mib = max(_NODE_MEMORY_MIB_MIN, round(_NODE_MEMORY_MIB * dataset.scale))
-    return {
-        "memory_bytes": (options.pop("node_memory_mib") or scaled_mib) * 2**20,
-        "thread_count": options.pop("node_threads"),
-        "job_count": options.pop("node_jobs"),
-    }
+    names = ("node_memory_mib", "node_threads", "node_jobs")
+    return host.create_limits(dataset, *map(options.pop, names))
 
 
 @click.group(context_settings={"show_default": True})
@@ -178,9 +197,8 @@ def main() -> None:
 
 
 @main.command("local")
-@_cache
-@click.option("--output", type=_path, help="Keep the passes and the nodes' logs in this directory.")
-@click.option("--store", "store_name", default="default", help="Another name loads the data anew.")
+@_local_options
+@click.option("--round-trip-seconds", default=0.0, help="Added between members, by a proxy.")
 @_create_dataset_options(0.1)
 @_create_load_options("tuning")
 @_limit_options
@@ -194,109 +212,83 @@ def run_locally(
 
     Faults start after the warm-up, and the delay of a --node-fault starts with each pass.
     """
-    if _NAMESPACE_VARIABLE not in os.environ:
-        command = ["unshare", "--map-root-user", "--net", *sys.orig_argv]
-        command[3] = sys.executable
-        os.execvpe(command[0], command, {**os.environ, _NAMESPACE_VARIABLE: "1"})
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     dataset = Dataset(options.pop("scale"), options.pop("id_form"), options.pop("bank_count"))
     load, limits = _pop_load(options), _pop_limits(options, dataset)
-    nodes_per_bank = options.pop("nodes_per_bank")
     fault_arguments = [f"--fault-share={options.pop('fault_share')}"]
     fault_arguments.append(f"--fault-kinds={','.join(options.pop('fault_kinds'))}")
     for fault in options.pop("node_faults"):
         fault_arguments.append(f"--node-fault={fault.node}:{fault.kind}:{fault.delay_seconds}")
-    if output and list_pass_paths(output):
-        raise click.UsageError(f"--output {output} already holds passes")
-    with tempfile.TemporaryDirectory(prefix="consentry-bench-") as temporary_name:
-        # Port reservations are kept in the temporary directory, and this namespace has its own.
-        os.environ["TMPDIR"] = tempfile.tempdir = temporary_name
-        output = output or Path(temporary_name, "output")
-        output.mkdir(parents=True, exist_ok=True)
-        store = cache_directory / dataset.name / f"store-{nodes_per_bank}-{store_name}"
-        _create_local_store(store, dataset, nodes_per_bank, options["thread_count"])
-        directory = Path(temporary_name, "alliance")
-        with LocalAlliance(directory):
-            log_progress(f"Starting {dataset.bank_count * nodes_per_bank} nodes in {directory}")
-            host.start_from_store(store, directory, LOCAL_HOST, limits)
-            for number, kind in enumerate(kinds, 1):
-                arguments = [*fault_arguments, f"--fault-seed={1000 * load.seed + number}"]
-                if kind == "warm_up":
-                    arguments = ["--fault-share=0"]
-                with ExitStack() as stack:
-                    _start_observer(stack, directory, output, arguments)
-                    _run_and_log_pass(directory, output, kind, load)
-        (output / "logs").mkdir(exist_ok=True)
-        for path in directory.glob("nodes/*/*/node.log"):
-            shutil.copy(path, output / "logs" / f"{path.parts[-3]}-{path.parts[-2]}.log")
-        _print_reports(output, cache_directory, **options)
-
-
-def _create_local_store(store: Path, dataset: Dataset, nodes_per_bank: int, threads: int) -> None:
-    store.parent.mkdir(parents=True, exist_ok=True)
-    with open(f"{store}.lock", "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if not store.exists():
-            log_progress(f"Generating and loading the tables, once, into {store}")
-            directory = Path(f"{store}.partial")
-            shutil.rmtree(directory, ignore_errors=True)
-            host.prepare(directory, dataset, nodes_per_bank, ())
-            with LocalAlliance(directory):
-                host.load_tables(directory, LOCAL_HOST, store.parents[1], threads)
-            host.save_store(directory, store)
-
-
-def _start_observer(stack: ExitStack, directory: Path, output: Path, arguments: list[str]) -> None:
-    """Start `observe` in a process of its own, so that it does not delay the clients."""
-    command = [sys.executable, "-m", "bench.reference", "observe", str(directory)]
-    log = stack.enter_context((output / "faults.log").open("ab"))
-    process = subprocess.Popen([*command, str(output / "local.usage"), *arguments], stdout=log)
-    stack.enter_context(process)
-    stack.callback(process.terminate)
-
-
-def _run_and_log_pass(directory: Path, output: Path, kind: str, load: Load) -> None:
-    log_progress(f"Running a pass: {kind}")
-    path = run_unless_terminated(
-        run_pass(directory, host.read_dataset(directory), output, kind, load)
+    scenario = Scenario(
+        dataset=dataset,
+        passes=[(kind, load) for kind in kinds],
+        limits=limits,
+        nodes_per_bank=options.pop("nodes_per_bank"),
+        fault_arguments=fault_arguments,
     )
-    record = read_pass(path)
-    report = summarize_pass(record, None, [], is_detailed=False)
-    log_progress(f"Not yet checked:\n{format_report(report.get('classes', {}), '  ')}")
-    if revocations := summarize_revocations([record]):
-        log_progress(format_report({"purpose_revocations": revocations}))
-    if kind == "warm_up" and record.outcomes and not any(item.result for item in record.outcomes):
-        raise click.ClickException(
-            f"the warm-up delivered none of its {len(record.outcomes)} analyses, so no further "
-            f"pass was run. The most frequent errors:\n{format_report(report['errors'], '  ')}"
-        )
+    thread_count = options["thread_count"]
+    with run_scenario(scenario, cache_directory, store_name, output, thread_count) as directory:
+        _print_reports(directory, cache_directory, **options)
+
+
+@main.command("measure", epilog=_describe({k: v.description for k, v in MEASUREMENTS.items()}))
+@click.argument("name", type=click.Choice(list(MEASUREMENTS)))
+@_local_options
+@click.option("--seed", type=int, help="Of the analyses.")
+@click.option("--rate", type=float, help="Lookups per second. Default: 5.")
+@click.option("--duration-seconds", type=float, help="Of their arrivals. Default: 30.")
+def run_measurement(
+    name: str, cache_directory: Path, output: Path | None, store_name: str, **options: Any
+) -> None:
+    """Run a standard measurement on this machine, check every result, and end with its figures."""
+    measurement = MEASUREMENTS[name]
+    cores = sorted(os.sched_getaffinity(0))[: measurement.core_count_max]
+    os.sched_setaffinity(0, cores)
+    overrides = {option: value for option, value in options.items() if value is not None}
+    passes = [(kind, replace(load, **overrides)) for kind, load in measurement.scenario.passes]
+    scenario = replace(measurement.scenario, passes=passes)
+    with run_scenario(scenario, cache_directory, store_name, output, len(cores)) as directory:
+        checked = _print_reports(directory, cache_directory, thread_count=len(cores))
+    outcomes = [outcome for record, _ in checked for outcome in record.outcomes]
+    undelivered_count = sum(outcome.result is None for outcome in outcomes)
+    figures = {
+        "checked": sum(report["checked"]["count"] for _, report in checked),
+        "undelivered": undelivered_count,
+        **measurement.compute_figures(checked),
+    }
+    click.echo(format_report({name: figures}))
+    if undelivered_count:
+        raise SystemExit(1)
 
 
 def _print_reports(
     output: Path,
     cache_directory: Path,
-    stride: int,
-    is_detailed: bool,
-    is_json: bool,
-    require_delivery: bool,
     thread_count: int,
+    stride: int = 1,
+    is_detailed: bool = False,
+    shows_held_out: bool = False,
+    is_json: bool = False,
+    require_delivery: bool = False,
     usage_directory: Path | None = None,
     baseline_directory: Path | None = None,
     bank_mbit_s: float = BANK_MBIT_S,
-) -> None:
+) -> list[CheckedPass]:
     def print_report(report: Report) -> None:
         click.echo(json.dumps(report) if is_json else format_report(report))
 
     usage, is_valid = read_usage(usage_directory or output), True
     records = {path: read_pass(path) for path in list_pass_paths(output)}
+    checked = []
     for path, record in records.items():
         if record.kind == "warm_up" and not record.violations:
             continue
         verdict = check_pass(record, cache_directory, thread_count, stride) if stride else None
-        report = summarize_pass(record, verdict, usage, is_detailed, bank_mbit_s)
+        report = summarize_pass(record, verdict, usage, is_detailed, bank_mbit_s, shows_held_out)
+        checked.append((record, report))
         if baseline_directory and (baseline_path := baseline_directory / path.name).exists():
             try:
-                report["over_baseline"] = compare_passes(record, read_pass(baseline_path), usage)
+                baseline = read_pass(baseline_path)
+                report["over_baseline"] = compare_passes(record, baseline, usage, shows_held_out)
             except ValueError as error:
                 raise click.UsageError(f"cannot compare with {baseline_path}: {error}") from None
         elif baseline_directory:
@@ -308,6 +300,7 @@ def _print_reports(
         print_report({"purpose_revocations": revocations})
     if not is_valid:
         raise click.ClickException("a result was wrong or missing, or a guarantee was violated")
+    return checked
 
 
 @main.command("prepare")
@@ -354,7 +347,8 @@ def start_host(directory: Path, host_name: str, **options: Any) -> None:
     """Start this host's nodes from the saved state. Run it on all hosts, after all have stopped."""
     store = Path(f"{directory}.store")
     limits = _pop_limits(options, host.read_dataset(store))
-    host.start_from_store(store, directory, host_name, limits)
+    host.restore_store(store, directory, host_name, limits)
+    host.start_nodes(directory, host_name)
 
 
 @main.command("observe")
@@ -375,7 +369,7 @@ def drive_passes(directory: Path, output: Path, kinds: list[str], **options: Any
     """Run passes from the client's host. Use a new OUTPUT directory after each `start`."""
     load = _pop_load(options)
     for kind in kinds:
-        _run_and_log_pass(directory, output, kind, load)
+        run_and_log_pass(directory, output, kind, load)
 
 
 @main.command("report")

@@ -6,7 +6,6 @@ snapshot a run pinned, yet a run that misses an acknowledged append is wrong.
 """
 
 import asyncio
-import inspect
 import math
 import time
 from collections.abc import Iterator, Sequence
@@ -19,8 +18,7 @@ from bench.reference.clients import Clients
 from bench.reference.dataset import get_bank_number
 from bench.reference.records import Pass
 from bench.reference.workload import TEMPLATES, Workload
-from consentry.client.runs import AsyncRun
-from consentry.model.errors import ConsentryError, RefusedError
+from consentry import AsyncRun, ConsentryError, RefusedError
 
 _APPEND_INTERVAL_SECONDS = 1.0
 _APPEND_ROW_COUNT_MAX = 2000
@@ -87,11 +85,11 @@ class Background:
             self._record.violations.append(f"run {run.run_id} was delivered after {scope=}")
 
         officer, is_acknowledged = self._clients.get_client(bank, "officer"), False
-        # The contract may not have reached the bank yet. Release 0.3.0 needs no option for that.
-        has_option = "in_advance" in inspect.signature(officer.revoke).parameters
-        options = {"in_advance": True} if has_option else {}
         with self._record_seconds(label):
-            await officer.revoke(timeout_seconds=_REVOCATION_TIMEOUT_SECONDS, **scope, **options)
+            # The contract may not have reached the bank yet.
+            await officer.revoke(
+                timeout_seconds=_REVOCATION_TIMEOUT_SECONDS, in_advance=True, **scope
+            )
             is_acknowledged = True
         if is_acknowledged:
             await asyncio.gather(*map(check_refused, runs))

@@ -34,6 +34,7 @@ class PooledTables:
         self._connection = duckdb.connect(config=settings)
         self._connection.execute(
             "SET parquet_metadata_cache = true; SET enable_progress_bar = false; "
+            "SET TimeZone = 'UTC'; "
             f"SET temp_directory = '{self._directory / 'spill'}'; CREATE SCHEMA alliance"
         )
 
@@ -50,7 +51,7 @@ class PooledTables:
         return paths
 
     def get_expected(self, outcome: Outcome) -> Expected:
-        contract = outcome.contract
+        contract = outcome.proposed_contract
         question = [
             self._appended_hours,
             contract["owners"],

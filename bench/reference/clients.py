@@ -12,13 +12,16 @@ from prometheus_client.parser import text_string_to_metric_families
 
 import consentry
 from bench.reference.records import Outcome
-from consentry.client.asynchronous import AsyncClient
+from consentry import AsyncClient
 from consentry.client.profile import load_profile
 from consentry.devtools.layout import get_profile_path
 
-_SCRAPE_TIMEOUT = aiohttp.ClientTimeout(total=3)
+_SCRAPE_TIMEOUT = aiohttp.ClientTimeout(total=5)
+_COUNTER_NAMES = ("consentry_queue_wait_seconds", "consentry_peer_calls", "consentry_final_jobs")
 
-MetricSamples = dict[tuple[str, str], float]  # By node URL and series
+MetricSamples = dict[
+    tuple[str, str], float
+]  # By node URL and series: `peer_calls/<scope>/<request>`
 
 
 class Clients(AsyncExitStack):
@@ -49,8 +52,8 @@ class Clients(AsyncExitStack):
 
         await asyncio.gather(*map(add_bank, self.banks))
 
-    async def scrape_queue_metrics(self) -> MetricSamples:
-        """Return the cumulative series about queues and waits, of the nodes that answer."""
+    async def scrape_metrics(self) -> MetricSamples:
+        """Return the counters of queues, calls and jobs, of the nodes that answer."""
         samples: MetricSamples = {}
 
         async def scrape_node(url: str, token: str, context: ssl.SSLContext) -> None:
@@ -59,10 +62,11 @@ class Clients(AsyncExitStack):
                 response = await session.get(f"{url}/v1/metrics", headers=headers, ssl=context)
                 response.raise_for_status()
                 for family in text_string_to_metric_families(await response.text()):
-                    if "queue" in family.name or "wait" in family.name:
-                        for name, labels, value, *_ in family.samples:
-                            if name.endswith(("_sum", "_count", "_total")):
-                                samples[url, "/".join([name, *labels.values()])] = value
+                    if family.name in _COUNTER_NAMES:
+                        for sample in family.samples:
+                            labels = [value for _, value in sorted(sample.labels.items())]
+                            name = family.name.removeprefix("consentry_")
+                            samples[url, "/".join([name, *reversed(labels)])] = sample.value
 
         profiles = [load_profile(get_profile_path(self._directory, b, "admin")) for b in self.banks]
         async with aiohttp.ClientSession(timeout=_SCRAPE_TIMEOUT) as session:
@@ -78,7 +82,10 @@ class Clients(AsyncExitStack):
 
 
 def sum_increases(before: MetricSamples, after: MetricSamples) -> dict[str, float]:
+    """Return each series' increase, over the nodes that answered both scrapes."""
+    urls = {url for url, _ in before}
     totals: Counter[str] = Counter()
-    for key, value in after.items():
-        totals[key[1]] += max(0, value - before.get(key, 0))
+    for (url, series), value in after.items():
+        if url in urls:
+            totals[series] += max(0, value - before.get((url, series), 0))
     return dict(+totals)

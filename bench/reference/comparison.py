@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from bench.reference.records import SAMPLE_INTERVAL_SECONDS, Outcome, Pass, UsageSample
-from bench.reference.workload import CLASS_COUNTS, TEMPLATES
+from bench.reference.workload import CLASS_COUNTS, TEMPLATES, get_visible_name
 from bench.report import Report, get_percentile
 
 _ADDED_SECONDS_MAX = 2
@@ -25,7 +25,12 @@ class _Pair(NamedTuple):
         return difference if math.isfinite(difference) else math.inf
 
 
-def compare_passes(record: Pass, baseline: Pass, usage: Sequence[Sequence[UsageSample]]) -> Report:
+def compare_passes(
+    record: Pass,
+    baseline: Pass,
+    usage: Sequence[Sequence[UsageSample]],
+    shows_held_out: bool = False,
+) -> Report:
     """Raises `ValueError` unless both passes proposed the same contracts.
 
     The small analyses are also grouped by the faults at their members. The group `none` shows how
@@ -48,7 +53,8 @@ def compare_passes(record: Pass, baseline: Pass, usage: Sequence[Sequence[UsageS
         kind = "several" if len(faults) > 1 else next((kind for _, kind in faults), "none")
         by_kind[kind].append(pair)
         if rank < _LISTED_COUNT:
-            slowest[f"{pair.outcome.name} (outcome {pair.outcome_index})"] = {
+            name = get_visible_name(pair.outcome.name, shows_held_out)
+            slowest[f"{name} (outcome {pair.outcome_index})"] = {
                 "seconds": pair.outcome.seconds,
                 "baseline_seconds": pair.baseline.seconds,
                 "faults": [":".join(fault) for fault in faults],

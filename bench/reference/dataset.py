@@ -19,9 +19,8 @@ PERIOD_END = PERIOD_START + timedelta(hours=PERIOD_HOURS)
 TABLE_NAMES = ("transactions", "accounts", "logins", "watchlist", *HELD_OUT_QUERIES)
 SHARED_DEVICE_COUNT = 5000  # Used with accounts of several banks
 
-_FORMAT_VERSION = (
-    1  # Part of the cache directory's name. Raise it when any generated value changes.
-)
+# Part of the cache directory's name. Raise it when a table or any generated value changes.
+_FORMAT_VERSION = 2
 _TRANSACTION_COUNT = 360_000_000  # At scale 1
 _TRANSACTIONS_PER_ROW = {"accounts": 30, "logins": 8, "watchlist": 30_000}
 _TRANSACTIONS_PER_ROW |= HELD_OUT_TRANSACTIONS_PER_ROW
@@ -182,7 +181,7 @@ def get_bank_number(bank: str) -> int:
 
 class Dataset(Struct, frozen=True):
     scale: float = 1.0
-    id_form: IdForm = "integer"
+    id_form: IdForm = "iban"
     bank_count: int = 40
     seed: int = 0
 

@@ -16,15 +16,21 @@ import consentry
 from bench.reference.background import Background
 from bench.reference.clients import Clients, sum_increases
 from bench.reference.dataset import Dataset
-from bench.reference.records import Outcome, Pass, encode_table, list_pass_paths
+from bench.reference.records import (
+    SAMPLE_INTERVAL_SECONDS,
+    Outcome,
+    Pass,
+    encode_table,
+    list_pass_paths,
+)
 from bench.reference.workload import JOIN_TEMPLATES, OWNER_COUNT_MAX, Analysis, Template, Workload
-from consentry.client.runs import AsyncRun
-from consentry.model.errors import ConsentryError
+from consentry import AsyncRun, ConsentryError
 
 PASS_KINDS = {
     "warm_up": "a fifth of a wave, without large analyses",
     "wave": "all analyses at once",
     "steady": "Poisson arrivals",
+    "lookup": "Poisson arrivals of one account's payments at the 25 largest banks",
     "revocation": "a wave of which the largest bank revokes two thirds, which are then replaced",
     "each": "every selected analysis alone",
     "widest": "every selected analysis alone, over the 25 largest banks",
@@ -39,7 +45,8 @@ POLICY = {
 }
 
 SEQUENTIAL_KINDS = ("each", "widest", "join")
-_SETTLE_SECONDS = 2.0  # A release gets its byte count when it is closed, after the delivery.
+_SETTLE_SECONDS = 1.0  # Permits and releases are closed after the delivery.
+_SAMPLE_WAIT_SECONDS = 1.5 * SAMPLE_INTERVAL_SECONDS  # Keeps the preparation out of the usage
 _WARM_UP_TIMEOUT_SECONDS = 120.0
 
 _Arrival = tuple[Outcome, str, dict[str, Any]]  # With the requester and the contract
@@ -52,8 +59,12 @@ class Load:
     wave_size: int = 300
     revocation_count: int = 5
     rate: float = 1.0
-    steady_seconds: float = 100.0
+    duration_seconds: float = 100.0
     timeout_seconds: float = 300.0
+    literal_share: float = 0.5
+    owner_count: int | None = None  # The largest banks own each sequential analysis and lookup
+    has_background: bool = True  # Appends and revocations
+    round_trip_seconds: float = 0.0  # Added between members, by the caller of `run_pass`
     policy_fields: dict[str, Any] = field(default_factory=dict)  # Replace those of `POLICY`
     contract_fields: dict[str, Any] = field(default_factory=dict)  # Added to every contract
 
@@ -70,6 +81,7 @@ async def run_pass(
     number = len(list_pass_paths(output_directory)) + 1
     source = str(Path(consentry.__file__).parent)
     record = Pass(kind=kind, source=source, dataset=dataset, appended_hours=number)
+    record.round_trip_seconds = load.round_trip_seconds
     path = output_directory / f"{number:02}-{kind}.pass"
     try:
         async with Clients(alliance_directory, dataset.banks) as clients:
@@ -97,18 +109,22 @@ class _PassRunner:
         later_rounds = [self._create_round(index) for index in range(1, round_count)]
         await asyncio.gather(*map(self._prepare_bank, clients.banks))
         await self._background.append_hour()
-        metrics = await clients.scrape_queue_metrics()
+        metrics = await clients.scrape_metrics()
+        await asyncio.sleep(_SAMPLE_WAIT_SECONDS)
         async with asyncio.TaskGroup() as group:
-            tasks = [group.create_task(self._background.append_forever())]
-            if record.kind not in SEQUENTIAL_KINDS:
-                tasks.append(group.create_task(self._background.revoke_forever()))
+            tasks = []
+            if self._load.has_background:
+                tasks.append(group.create_task(self._background.append_forever()))
+                if record.kind not in SEQUENTIAL_KINDS:
+                    tasks.append(group.create_task(self._background.revoke_forever()))
             record.started_at = time.time()
             await self._run_arrivals(arrivals, later_rounds)
             record.ended_at = time.time()
             for task in tasks:
                 task.cancel()
-        await asyncio.sleep(_SETTLE_SECONDS)
-        record.queue_metrics = sum_increases(metrics, await clients.scrape_queue_metrics())
+        record.settled_at = record.ended_at + _SETTLE_SECONDS
+        await asyncio.sleep(_SETTLE_SECONDS + _SAMPLE_WAIT_SECONDS)
+        record.metrics = sum_increases(metrics, await clients.scrape_metrics())
         recorded = {item.contract_id: item for item in record.outcomes if item.contract_id}
         await asyncio.gather(
             clients.add_releases(recorded, record.started_at - 1),
@@ -124,19 +140,21 @@ class _PassRunner:
 
     def _draw_arrivals(self) -> list[tuple[float, Analysis]]:
         workload, load = self._workload, self._load
+        owners = self._clients.banks[: load.owner_count or OWNER_COUNT_MAX]
         match self._record.kind:
-            case "steady":
-                total = round(load.rate * load.steady_seconds)
+            case "steady" | "lookup":
+                total = max(1, round(load.rate * load.duration_seconds))
                 gaps = [workload.random.expovariate(load.rate) for _ in range(total - 1)]
                 offsets = accumulate(gaps, initial=0.0)
+                if self._record.kind == "lookup":
+                    return [(offset, workload.draw_lookup(owners)) for offset in offsets]
                 return list(zip(offsets, workload.draw_analyses(total), strict=True))
             case "warm_up":
                 drawn = workload.draw_analyses(load.wave_size // 5)
                 analyses = [item for item in drawn if item.template.size_class != "large"]
-            case "each":
+            case "each" if load.owner_count is None:
                 analyses = list(map(workload.draw_analysis, load.templates))
-            case "widest" | "join":
-                owners = self._clients.banks[:OWNER_COUNT_MAX]
+            case "each" | "widest" | "join":
                 templates = JOIN_TEMPLATES if self._record.kind == "join" else load.templates
                 analyses = [workload.draw_analysis(item, owners) for item in templates]
             case _:
@@ -168,11 +186,14 @@ class _PassRunner:
         outcome = Outcome(
             name=analysis.template.name,
             contract_yaml=yaml.safe_dump(contract),
+            has_literals=self._workload.choose_literals(
+                analysis.template, self._load.literal_share
+            ),
             offset_seconds=offset_seconds,
             is_revoked=is_revoked,
         )
         record.outcomes.append(outcome)
-        return outcome, analysis.requester, contract
+        return outcome, analysis.requester, outcome.proposed_contract
 
     async def _run_arrivals(
         self, arrivals: list[_Arrival], later_rounds: list[list[_Arrival]]
@@ -234,7 +255,7 @@ class _PassRunner:
             # A run that timed out must not load the next pass.
             status = await (run.cancel() if outcome.result is None else run.get_status())
             outcome.escrow = status.escrow
-            outcome.timings = dict(getattr(status, "timings", {}))  # Release 0.3.0 has none.
+            outcome.timings = dict(status.timings)
             times = {event.name: event.time for event in status.events}
             previous = scheduled_at = self._record.started_at + outcome.offset_seconds
             times["delivered"] = scheduled_at + outcome.seconds

@@ -1,29 +1,35 @@
 """One host's share of the alliance: loading it once, and starting it from that state each time.
 
 A *store* is a stopped alliance. Its table parts are immutable, so a start links to them and copies
-only the ledgers. Any later release can start from the store that release 0.3.0 has loaded.
+only the ledgers. A release can start from the store of an earlier one.
 """
 
 import asyncio
+import os
 import shutil
 import signal
-import time
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
+from unittest.mock import patch
 
 import msgspec
-import psutil
 
 from bench.reference import faults
 from bench.reference.dataset import Dataset, write_tables
-from bench.reference.records import SAMPLE_INTERVAL_SECONDS, UsageSample
-from consentry.devtools import layout, processes
+from bench.reference.records import SAMPLE_INTERVAL_SECONDS
+from bench.reference.usage import UsageSampler
+from consentry.devtools import layout
 from consentry.devtools.alliance import LocalAlliance
 from consentry.devtools.preparation import AllianceOptions, prepare_alliance
 
 _DATASET_FILE_NAME = "dataset.json"
+_HOOK_DIRECTORY = Path(__file__).parent / "baseline_hook"
+_NODE_MEMORY_MIB = 4096  # At scale 1
+_NODE_MEMORY_MIB_MIN = 400
+NODE_THREAD_COUNT = 8
+NODE_JOB_COUNT = 2
 
 
 def assign_hosts(hosts: Sequence[str], bank_count: int, nodes_per_bank: int) -> list[str]:
@@ -76,7 +82,17 @@ def save_store(directory: Path, store: Path) -> None:
     directory.rename(store)
 
 
-def start_from_store(store: Path, directory: Path, host: str, limits: dict[str, int]) -> None:
+def create_limits(
+    dataset: Dataset,
+    memory_mib: int | None = None,
+    thread_count: int = NODE_THREAD_COUNT,
+    job_count: int = NODE_JOB_COUNT,
+) -> dict[str, int]:
+    memory_mib = memory_mib or max(_NODE_MEMORY_MIB_MIN, round(_NODE_MEMORY_MIB * dataset.scale))
+    return {"memory_bytes": memory_mib << 20, "thread_count": thread_count, "job_count": job_count}
+
+
+def restore_store(store: Path, directory: Path, host: str, limits: dict[str, int]) -> None:
     shutil.rmtree(directory, ignore_errors=True)
     shutil.copytree(store, directory, ignore=shutil.ignore_patterns("parts", "*.log"))
     with layout.update_cluster_file(directory) as cluster:
@@ -85,7 +101,12 @@ def start_from_store(store: Path, directory: Path, host: str, limits: dict[str, 
         if node.host == host:
             for part in (store / "parts" / node.member).iterdir():
                 Path(node.data_directory, "blobs", part.name).symlink_to(part)
-    LocalAlliance(directory).start(host)
+
+
+def start_nodes(directory: Path, host: str) -> None:
+    search_path = filter(None, [str(_HOOK_DIRECTORY), os.environ.get("PYTHONPATH")])
+    with patch.dict(os.environ, PYTHONPATH=os.pathsep.join(search_path)):
+        LocalAlliance(directory).start(host)
 
 
 @dataclass(frozen=True)
@@ -105,8 +126,7 @@ async def observe(
 ) -> None:
     """Inject this host's faults and append its counters to `usage_path`, until SIGTERM."""
     nodes = LocalAlliance(directory).nodes
-    largest_bank = read_dataset(directory).banks[0]
-    bank_nodes = [node for node in nodes if node.member == largest_bank and node.is_running]
+    sampler = UsageSampler(directory, read_dataset(directory).banks[0])
     is_stopped = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, is_stopped.set)
 
@@ -124,33 +144,9 @@ async def observe(
             schedule = faults.inject_faults(nodes, fault_share, fault_kinds, fault_seed)
             tasks.append(group.create_task(schedule))
             while not is_stopped.is_set():
-                sample = await asyncio.to_thread(_sample_usage, directory, bank_nodes)
+                sample = await asyncio.to_thread(sampler.sample_usage)
                 file.write(msgspec.json.encode(sample) + b"\n")
                 with suppress(TimeoutError):
                     await asyncio.wait_for(is_stopped.wait(), SAMPLE_INTERVAL_SECONDS)
             for task in tasks:
                 task.cancel()
-
-
-def _sample_usage(directory: Path, bank_nodes: Sequence[layout.NodeEntry]) -> UsageSample:
-    """`bank_nodes` are the largest bank's nodes on this host."""
-    times = psutil.cpu_times()
-    interfaces = psutil.net_io_counters(pernic=True)
-    return UsageSample(
-        time.time(),
-        processes.get_cpu_seconds(directory),
-        times.user + times.nice + times.system + times.irq + times.softirq,
-        psutil.cpu_count(),
-        # The busiest interface, because a tunnel's bytes are counted on two.
-        max((item.bytes_sent for name, item in interfaces.items() if name != "lo"), default=0),
-        sum(map(_get_node_cpu_seconds, bank_nodes)) if bank_nodes else None,
-        list(faults.active_faults),
-    )
-
-
-def _get_node_cpu_seconds(node: layout.NodeEntry) -> float:
-    cpu_seconds = 0.0
-    for process in faults.list_node_processes(node):
-        with suppress(psutil.NoSuchProcess):
-            cpu_seconds += sum(process.cpu_times()[:4])  # Includes the children that it has reaped
-    return cpu_seconds

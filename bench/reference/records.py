@@ -10,6 +10,7 @@ import pyarrow as pa
 import yaml
 from msgspec import Struct
 
+from bench.literals import inline_parameters
 from bench.reference.dataset import Dataset
 
 SAMPLE_INTERVAL_SECONDS = 1.0
@@ -17,7 +18,8 @@ SAMPLE_INTERVAL_SECONDS = 1.0
 
 class Outcome(Struct, kw_only=True):
     name: str  # Of the template
-    contract_yaml: str
+    contract_yaml: str  # With parameters
+    has_literals: bool = False  # It was proposed with their values in the SQL
     offset_seconds: float  # Of the scheduled start, from the start of the pass
     seconds: float = math.inf  # From the scheduled start to the delivered result
     is_revoked: bool = False  # A refusal is then expected
@@ -36,6 +38,14 @@ class Outcome(Struct, kw_only=True):
     def contract(self) -> dict[str, Any]:
         return yaml.safe_load(self.contract_yaml)
 
+    @property
+    def proposed_contract(self) -> dict[str, Any]:
+        contract = self.contract
+        if self.has_literals:
+            sql = inline_parameters(contract["sql"], contract["parameters"])
+            contract |= {"sql": sql, "parameters": {}}
+        return contract
+
 
 class Pass(Struct, kw_only=True):
     kind: str
@@ -44,11 +54,13 @@ class Pass(Struct, kw_only=True):
     appended_hours: int
     started_at: float = 0.0  # Unix seconds
     ended_at: float = 0.0
+    settled_at: float = 0.0  # The work that follows the last delivery is counted until then
+    round_trip_seconds: float = 0.0  # Added between members
     outcomes: list[Outcome] = []
     background_seconds: dict[str, list[float]] = {}  # Infinite for a failed operation
     revoked_open_counts: list[int] = []  # Unfinished runs that each revocation of a purpose covered
     violations: list[str] = []
-    queue_metrics: dict[str, float] = {}  # Increases, summed over the nodes
+    metrics: dict[str, float] = {}  # Increases of the counters, summed over the nodes
 
     @property
     def wall_seconds(self) -> float:
@@ -65,6 +77,7 @@ class UsageSample(Struct):
     sent_bytes: int
     largest_bank_cpu_seconds: float | None = None  # None if the host has no node of that bank
     faults: list[tuple[str, str]] = []  # The node and kind of each fault in force
+    role_cpu_seconds: dict[str, float] = {}  # The part of `node_cpu_seconds` that was sampled
 
 
 class UsageSpan(NamedTuple):
@@ -75,10 +88,10 @@ class UsageSpan(NamedTuple):
 
 
 def find_spans(record: Pass, usage: Sequence[Sequence[UsageSample]]) -> list[UsageSpan]:
-    spans = []
+    spans, ended_at = [], max(record.ended_at, record.settled_at)
     for samples in usage:
         before = [sample for sample in samples if sample.time <= record.started_at]
-        after = [sample for sample in samples if sample.time >= record.ended_at]
+        after = [sample for sample in samples if sample.time >= ended_at]
         if before and after:
             spans.append(UsageSpan(before[-1], after[0]))
     return spans

@@ -9,7 +9,7 @@ from typing import Any
 from bench.reference.check import Verdict
 from bench.reference.floors import compute_floors
 from bench.reference.records import Outcome, Pass, UsageSample, UsageSpan, find_spans
-from bench.reference.workload import CLASS_COUNTS, TEMPLATES
+from bench.reference.workload import CLASS_COUNTS, TEMPLATES, get_visible_name
 from bench.report import Report, get_percentile, summarize_seconds
 
 BANK_MBIT_S = 5000.0  # Five links of 1 Gbit/s
@@ -24,6 +24,7 @@ def summarize_pass(
     usage: Sequence[Sequence[UsageSample]],
     is_detailed: bool,
     bank_mbit_s: float = BANK_MBIT_S,
+    shows_held_out: bool = False,
 ) -> Report:
     spans = find_spans(record, usage)
     outcomes = [outcome for outcome in record.outcomes if not outcome.is_revoked]
@@ -37,6 +38,17 @@ def summarize_pass(
         subset = "held_out" if TEMPLATES[outcome.name].is_held_out else "tuning"
         return f"{_get_class(outcome)}_{subset}"
 
+    def get_name(outcome: Outcome) -> str:
+        return get_visible_name(outcome.name, shows_held_out)
+
+    def get_form(outcome: Outcome) -> str:
+        return f"{_get_class(outcome)}_{'literals' if outcome.has_literals else 'parameters'}"
+
+    def describe_error(outcome: Outcome, error: str) -> str:
+        # The message after the reason may quote the SQL.
+        text = error if get_name(outcome) == outcome.name else error.partition(":")[0]
+        return f"{get_name(outcome)}: {text[:_ERROR_LENGTH_MAX]}"
+
     classes = _group_outcomes(outcomes, _get_class, CLASS_COUNTS)
     report: Report = {
         "source": record.source,
@@ -46,20 +58,26 @@ def summarize_pass(
     if len({TEMPLATES[outcome.name].is_held_out for outcome in outcomes}) > 1:
         labels = [f"{name}_{subset}" for subset in ("tuning", "held_out") for name in CLASS_COUNTS]
         report["subsets"] = summarize_groups(get_subset, labels)
+    if len({outcome.has_literals for outcome in outcomes}) > 1:
+        labels = [f"{name}_{form}" for name in CLASS_COUNTS for form in ("parameters", "literals")]
+        report["forms"] = summarize_groups(get_form, labels)
     if is_detailed or record.kind in ("each", "join"):
-        report["analyses"] = summarize_groups(lambda outcome: outcome.name, TEMPLATES)
+        labels = [get_visible_name(name, shows_held_out) for name in TEMPLATES]
+        report["analyses"] = summarize_groups(get_name, labels)
     slowest = sorted(classes.get("small", ()), key=lambda item: -item.seconds)[:_LISTED_COUNT]
     for field in ("phase_seconds", "timings"):
         groups = {**classes, "slowest_small": slowest}.items()
         means = {name: _average([getattr(item, field) for item in group]) for name, group in groups}
         report[f"mean_{field}"] = {name: values for name, values in means.items() if values}
-    errors = Counter(f"{o.name}: {o.error[:_ERROR_LENGTH_MAX]}" for o in outcomes if o.error)
+    errors = Counter(describe_error(item, item.error) for item in outcomes if item.error)
     report |= {
-        "slowest_small": [f"{item.name}@{item.escrow}" for item in slowest],
-        "queue_metrics": record.queue_metrics,
+        "slowest_small": [f"{get_name(item)}@{item.escrow}" for item in slowest],
+        "queue_wait_seconds": _select_metrics(record, "queue_wait_seconds"),
         "background": {k: summarize_seconds(v) for k, v in record.background_seconds.items()},
         "revoked_open_counts": record.revoked_open_counts,
         "cost": _summarize_cost(record, list(pooled.values()), spans),
+        "cpu_seconds_by_role": _sum_role_seconds(spans),
+        **_summarize_counts(record, spans),
         "floors": compute_floors(record, spans, bank_mbit_s),
         "errors": {text: {"count": count} for text, count in errors.most_common(_LISTED_COUNT)},
         "violations": record.violations,
@@ -112,6 +130,48 @@ def _average(mappings: Sequence[Mapping[str, float]]) -> dict[str, float]:
     return {name: total / sum(map(bool, mappings)) for name, total in totals.items()}
 
 
+def _select_metrics(record: Pass, prefix: str, divisor: int = 1) -> dict[str, float]:
+    """Return the series under `prefix` by their last label, largest first."""
+    return {
+        series.removeprefix(f"{prefix}/"): value / divisor
+        for series, value in Counter(record.metrics).most_common()
+        if series.startswith(f"{prefix}/")
+    }
+
+
+def _sum_cpu_seconds(spans: Sequence[UsageSpan]) -> float:
+    return sum(end.node_cpu_seconds - start.node_cpu_seconds for start, end in spans)
+
+
+def _sum_role_seconds(spans: Sequence[UsageSpan]) -> dict[str, float]:
+    """`unsampled` is what exited workers used after their last sample."""
+    seconds: Counter[str] = Counter()
+    for start, end in spans:
+        seconds.update(end.role_cpu_seconds)
+        seconds.subtract(start.role_cpu_seconds)
+    seconds["unsampled"] = round(_sum_cpu_seconds(spans) - seconds.total(), 2)
+    return dict((+seconds).most_common())
+
+
+def _summarize_counts(record: Pass, spans: Sequence[UsageSpan]) -> Report:
+    """Only `streams` excludes the work of the background appends and revocations."""
+    count = max(1, len(record.outcomes))
+    external_calls = _select_metrics(record, "peer_calls/external", count)
+    internal_calls = _select_metrics(record, "peer_calls/internal", count)
+    return {
+        "per_analysis": {
+            "final_jobs": record.metrics.get("final_jobs", 0) / count,
+            "streams": sum(outcome.release_count for outcome in record.outcomes) / count,
+            "ledger_batches": internal_calls.get("LedgerBatch", 0),
+            "calls_between_members": sum(external_calls.values()),
+            "calls_within_members": sum(internal_calls.values()),
+            **({"cpu_seconds": _sum_cpu_seconds(spans) / count} if spans else {}),
+        },
+        "calls_between_members": external_calls,
+        "calls_within_members": internal_calls,
+    }
+
+
 def _summarize_cost(
     record: Pass, pooled_seconds: Sequence[float], spans: Sequence[UsageSpan]
 ) -> Report:
@@ -122,7 +182,7 @@ def _summarize_cost(
         "released_gb": sum(outcome.released_bytes for outcome in record.outcomes) / 1e9,
     }
     if spans:
-        cpu_seconds = sum(end.node_cpu_seconds - start.node_cpu_seconds for start, end in spans)
+        cpu_seconds = _sum_cpu_seconds(spans)
         host_seconds = sum(end.host_cpu_seconds - start.host_cpu_seconds for start, end in spans)
         sent_bytes = max(end.sent_bytes - start.sent_bytes for start, end in spans)
         cost |= {

@@ -1,4 +1,4 @@
-"""Draws analyses from the templates in `analyses/`.
+"""Draws analyses from the templates in `analyses/` and `analyses/held_out/`.
 
 A template's `parameters` are each a range of integers, `{choice: [...]}`, `{days_ago: range}`, or
 one of the kinds that `Workload._draw_parameter` names. `$until` ends a window of `window_hours`.
@@ -25,6 +25,13 @@ PURPOSE = "fraud_investigation"
 
 _RECENT_SHARE = 0.6  # Of windows end at the latest append. The others lie anywhere in the period.
 
+_LOOKUP_SQL = """
+SELECT _owner AS bank, transaction_id, booked_at, account_id, counterparty_account_id, amount
+FROM alliance.transactions
+WHERE (account_id = $account OR counterparty_account_id = $account) AND booked_at < $until
+ORDER BY booked_at DESC, transaction_id LIMIT 200
+"""
+
 # One join of the 25 largest banks' whole tables, under different aggregates of the same columns.
 _JOIN_SQL = """
 SELECT t.channel, a.country, {aggregates}
@@ -48,7 +55,7 @@ class Template(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     title: str
     sql: str
     trino_sql: str | None = None  # If Trino's dialect differs
-    is_held_out: bool = False  # Reported apart, and never used to tune the product
+    is_held_out: bool = False  # Never used to tune the product, so reported only in totals
     window_hours: tuple[int, int] | None = None
     parameters: dict[str, Any] = {}
 
@@ -60,10 +67,12 @@ class Analysis(Struct, frozen=True):
 
 
 def _load_templates() -> Iterator[Template]:
+    directory = Path(__file__).parent / "analyses"
     for size_class in CLASS_COUNTS:
-        path = Path(__file__).parent / "analyses" / f"{size_class}.yaml"
-        for name, fields in yaml.safe_load(path.read_text(encoding="utf-8")).items():
-            yield convert({"name": name, "size_class": size_class, **fields}, Template)
+        for path in sorted(directory.rglob(f"{size_class}.yaml")):
+            common = {"size_class": size_class, "is_held_out": path.parent != directory}
+            for name, fields in yaml.safe_load(path.read_text(encoding="utf-8")).items():
+                yield convert({"name": name, **common, **fields}, Template)
 
 
 MIXED_TEMPLATES = list(_load_templates())
@@ -73,7 +82,20 @@ JOIN_TEMPLATES = [
 ]
 _SELF_JOIN = next(item for item in MIXED_TEMPLATES if item.name == "forwarded_payments")
 JOIN_TEMPLATES.append(replace(_SELF_JOIN, name="join_self"))
-TEMPLATES = {template.name: template for template in (*MIXED_TEMPLATES, *JOIN_TEMPLATES)}
+LOOKUP_TEMPLATE = Template(
+    name="lookup",
+    size_class="small",
+    title="The latest payments from and to an account",
+    sql=_LOOKUP_SQL,
+    parameters={"account": "zipf_account"},
+)
+TEMPLATES = {item.name: item for item in (*MIXED_TEMPLATES, *JOIN_TEMPLATES, LOOKUP_TEMPLATE)}
+
+
+def get_visible_name(name: str, shows_held_out: bool) -> str:
+    """Return the name under which a report lists the template `name`."""
+    template = TEMPLATES[name]
+    return name if shows_held_out or not template.is_held_out else f"{template.size_class}_held_out"
 
 
 def select_templates(selectors: Sequence[str]) -> list[Template]:
@@ -107,6 +129,7 @@ class Workload:
         self.random = random.Random(seed)
         self._dataset = dataset
         self._connection = dataset.connect()
+        self._literal_credits: dict[str, float] = {}
         self._now = PERIOD_END + timedelta(hours=appended_hours)
 
     def draw_analyses(self, count: int) -> list[Analysis]:
@@ -138,15 +161,28 @@ class Workload:
         }
         return Analysis(template, owners[0], contract)
 
+    def draw_lookup(self, banks: Sequence[str]) -> Analysis:
+        """Return a lookup over `banks`, whose requester is drawn with Zipf weights."""
+        return self.draw_analysis(LOOKUP_TEMPLATE, self._shuffle_banks(banks))
+
+    def choose_literals(self, template: Template, share: float) -> bool:
+        """Return whether the next analysis of `template` has literals, as `share` of them do."""
+        # Successive templates start in opposite phases, so that single uses have that share too.
+        credit = self._literal_credits.get(template.name, len(self._literal_credits) % 2 / 2)
+        has_literals, self._literal_credits[template.name] = divmod(credit + share, 1)
+        return bool(has_literals)
+
     def _deal(self, items: Sequence[Any]) -> Iterator[Any]:
         while True:
             yield from self.random.sample(items, len(items))
 
     def _draw_owners(self) -> list[str]:
-        """Sample banks without replacement, with Zipf weights."""
         count = self.random.randint(OWNER_COUNT_MIN, min(OWNER_COUNT_MAX, self._dataset.bank_count))
-        banks = self._dataset.banks
-        return sorted(banks, key=lambda b: self.random.expovariate(1 / get_bank_number(b)))[:count]
+        return self._shuffle_banks(self._dataset.banks)[:count]
+
+    def _shuffle_banks(self, banks: Sequence[str]) -> list[str]:
+        """Sample `banks` without replacement, with Zipf weights."""
+        return sorted(banks, key=lambda bank: self.random.expovariate(1 / get_bank_number(bank)))
 
     def _draw_window(self, template: Template) -> dict[str, datetime]:
         if template.window_hours is None:
@@ -180,6 +216,8 @@ class Workload:
                 return self._now.date() - timedelta(days=self.random.randint(low, high))
             case "account":
                 return evaluate_ids(draw_ranks(1))[0]
+            case "zipf_account":
+                return evaluate_ids(f"[{int(account_count ** self.random.random()) - 1}]")[0]
             case "accounts":
                 return evaluate_ids(draw_ranks(self.random.randint(10, 100)))
             case "merchant":

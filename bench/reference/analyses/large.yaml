@@ -40,7 +40,6 @@ active_payers:
     WHERE t.booked_at < $until GROUP BY 1, 2 ORDER BY 1, 2
 unseen_devices:
   title: Payments from devices that never logged in to the account
-  is_held_out: true
   parameters: {min_amount: [500, 5000]}
   sql: |
     SELECT t._owner AS bank, count(*) AS payment_count, count(l.account_id) AS known_count,
@@ -51,7 +50,6 @@ unseen_devices:
     WHERE t.booked_at < $until GROUP BY 1 ORDER BY 1
 risk_corridors:
   title: Payments by the payer's and the payee's risk
-  is_held_out: true
   parameters: {min_risk: [40, 90]}
   sql: |
     SELECT payer.risk_score >= $min_risk AS is_payer_risky, payee.country,

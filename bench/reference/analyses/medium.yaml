@@ -112,7 +112,6 @@ pass_through:
     ORDER BY received DESC, 1 LIMIT 200
 impossible_travel:
   title: Card payments in two countries within minutes
-  is_held_out: true
   window_hours: [336, 1008]
   parameters: {max_minutes: [10, 60]}
   sql: |
@@ -127,7 +126,6 @@ impossible_travel:
     GROUP BY 1 ORDER BY jump_count DESC, 1 LIMIT 200
 device_rings:
   title: Accounts that share a device with a listed account
-  is_held_out: true
   window_hours: [1080, 2160]
   parameters: {listed_since: {days_ago: [60, 365]}}
   sql: |
@@ -141,7 +139,6 @@ device_rings:
     GROUP BY 1 ORDER BY listed_count DESC, 1 LIMIT 200
 merchant_outliers:
   title: Card payments far above their merchant's median
-  is_held_out: true
   window_hours: [336, 720]
   parameters: {factor: [50, 200]}
   sql: |

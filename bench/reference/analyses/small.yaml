@@ -145,7 +145,6 @@ shared_devices:
     ORDER BY account_count DESC, 1 LIMIT 200
 account_payers:
   title: Who paid this account?
-  is_held_out: true
   window_hours: [720, 2160]
   parameters: {account: account}
   sql: |
@@ -157,7 +156,6 @@ account_payers:
     JOIN alliance.accounts a ON a.account_id = p.account_id ORDER BY p.total DESC, 1 LIMIT 200
 description_search:
   title: Payments whose description contains a phrase
-  is_held_out: true
   window_hours: [24, 168]
   parameters: {pattern: {choice: ["%crypto%", "%gift card%", "%consulting%"]}, min_amount: [300, 2000]}
   sql: |
@@ -168,7 +166,6 @@ description_search:
     ORDER BY amount DESC, transaction_id LIMIT 200
 merchant_declines:
   title: A merchant's daily share of declined payments
-  is_held_out: true
   window_hours: [168, 720]
   parameters: {merchant: merchant}
   sql: |
@@ -179,7 +176,6 @@ merchant_declines:
     GROUP BY 1 ORDER BY 1
 failed_logins_then_payment:
   title: Payments within hours of a failed login
-  is_held_out: true
   window_hours: [72, 240]
   parameters: {min_amount: [50, 400]}
   sql: |
@@ -193,7 +189,6 @@ failed_logins_then_payment:
     ORDER BY t.amount DESC, t.transaction_id LIMIT 200
 shared_phones:
   title: New customers at several banks who share a phone number
-  is_held_out: true
   parameters: {opened_since: {days_ago: [180, 1100]}}
   sql: |
     SELECT phone, count(DISTINCT customer_id) AS customer_count,
@@ -203,7 +198,6 @@ shared_phones:
     ORDER BY customer_count DESC, phone LIMIT 200
 listed_accounts_active:
   title: Listed accounts that still pay or log in
-  is_held_out: true
   window_hours: [72, 240]
   parameters: {listed_since: {days_ago: [60, 365]}}
   sql: |
@@ -216,7 +210,6 @@ listed_accounts_active:
     ORDER BY account_id LIMIT 200
 corridors:
   title: Totals between pairs of banks, with subtotals
-  is_held_out: true
   window_hours: [48, 168]
   parameters: {min_amount: [10, 100]}
   sql: |

@@ -6,17 +6,20 @@ import signal
 import subprocess
 import sys
 from collections import Counter
+from datetime import date, datetime
 from pathlib import Path
 
+import duckdb
 import pytest
 from msgspec.structs import replace
 
+from bench.literals import inline_parameters
 from bench.reference import host
 from bench.reference.check import check_pass
 from bench.reference.comparison import compare_passes
 from bench.reference.dataset import TABLE_NAMES, Dataset, write_tables
 from bench.reference.driver import Load, run_pass
-from bench.reference.records import Outcome, Pass, UsageSample, list_pass_paths, read_pass
+from bench.reference.records import Outcome, Pass, UsageSample, decode_table, list_pass_paths, read_pass
 from bench.reference.report import summarize_pass, summarize_revocations
 from bench.reference.workload import MIXED_TEMPLATES, Workload, select_templates
 from consentry.devtools.alliance import LocalAlliance
@@ -34,7 +37,8 @@ def directory(tmp_path_factory):
         host.load_tables(alliance.directory, LOCAL_HOST, directory, 2)
         alliance.stop()
         host.save_store(alliance.directory, directory / "store")
-        host.start_from_store(directory / "store", alliance.directory, LOCAL_HOST, {})
+        host.restore_store(directory / "store", alliance.directory, LOCAL_HOST, {})
+        host.start_nodes(alliance.directory, LOCAL_HOST)
         yield directory
 
 
@@ -55,6 +59,44 @@ def test_every_analysis_is_delivered_and_equals_pooled_duckdb(directory, each_pa
     assert (len(verdict.cpu_seconds), verdict.differences) == (len(MIXED_TEMPLATES), [])
     assert all(outcome.release_count > 0 for outcome in each_pass.outcomes)
     assert each_pass.outcomes[-1].released_bytes > each_pass.outcomes[-1].largest_bank_bytes > 0
+
+
+def test_half_of_the_analyses_are_proposed_with_literals(each_pass):
+    proposed = [outcome.proposed_contract for outcome in each_pass.outcomes if outcome.has_literals]
+
+    assert len(proposed) == len(MIXED_TEMPLATES) / 2
+    assert not any(contract["parameters"] for contract in proposed)
+
+
+def test_report_counts_jobs_and_calls_from_the_nodes_metrics(each_pass):
+    report = summarize_pass(each_pass, None, [], is_detailed=False)
+
+    assert 1 <= report["per_analysis"]["final_jobs"] < 1.2
+    assert report["per_analysis"]["calls_between_members"] >= 4
+    assert report["per_analysis"]["calls_within_members"] == 0  # Each bank has one node
+
+
+def test_report_names_held_out_analyses_only_on_request(each_pass):
+    names = [template.name for template in select_templates(["held_out"])]
+    failed = [
+        replace(item, error="invalid: SELECT") for item in each_pass.outcomes if item.name in names
+    ]
+    record = replace(each_pass, outcomes=failed)
+
+    hidden = str([summarize_pass(record, None, [], True), compare_passes(record, record, [])])
+    shown = str(summarize_pass(record, None, [], True, shows_held_out=True))
+
+    assert [text for text in [*names, "SELECT"] if text in hidden or text not in shown] == []
+
+
+def test_lookup_pass_is_delivered_and_equals_pooled_duckdb(directory):
+    record = record_pass(directory, "lookup", Load(templates=[], rate=6, duration_seconds=1))
+
+    verdict = check_pass(record, directory, 2)
+
+    assert (len(verdict.cpu_seconds), verdict.differences) == (6, [])
+    assert len({outcome.run_id for outcome in record.outcomes}) == 6
+    assert all(decode_table(outcome.result).num_rows for outcome in record.outcomes)
 
 
 def test_result_without_an_acknowledged_append_is_wrong(directory, each_pass):
@@ -119,7 +161,7 @@ def test_drive_stops_if_the_warm_up_delivers_nothing(directory):
 
 def test_drive_ends_on_sigterm(directory):
     with start_drive(
-        directory, "--passes=steady", "--rate=0.01", "--steady-seconds=1000"
+        directory, "--passes=steady", "--rate=0.01", "--duration-seconds=1000"
     ) as process:
         try:
             assert "Running a pass" in process.stderr.readline()
@@ -200,10 +242,30 @@ def test_wave_has_the_class_shares_and_depends_only_on_the_seed():
     assert wave == draw_wave("a") != draw_wave("b")
 
 
-def test_a_third_of_each_class_is_held_out():
+def test_a_quarter_of_each_class_is_held_out():
     for size_class in ("small", "medium", "large"):
         held_out = select_templates([size_class, "held_out"])
-        assert len(select_templates([size_class, "tuning"])) == 2 * len(held_out) > 0
+        assert len(select_templates([size_class, "tuning"])) == 3 * len(held_out) > 0
+
+
+def test_lookups_repeat_a_few_accounts_and_have_a_long_tail():
+    workload = Workload(Dataset(bank_count=3), [], "a", 1)
+
+    lookups = [workload.draw_lookup(["bank_01"]) for _ in range(200)]
+
+    counts = Counter(item.contract["parameters"]["account"] for item in lookups)
+    assert max(counts.values()) >= 5
+    assert len(counts) >= 120
+
+
+def test_query_with_literals_equals_query_with_parameters():
+    sql = "SELECT $a, $ab, $day, $time, 'x' NOT IN $items, len($items), $missing, 2 * $number"
+    parameters = {"a": "it's $ab", "ab": True, "day": date(2026, 1, 2), "items": ["x", "y'"]}
+    parameters |= {"time": datetime(2026, 1, 2, 3, 4), "missing": None, "number": -3}
+
+    literal_sql = inline_parameters(sql, parameters)
+
+    assert duckdb.sql(literal_sql).fetchall() == duckdb.sql(sql, params=parameters).fetchall()
 
 
 @pytest.mark.parametrize("id_form", ["integer", "iban", "uuid"])
