@@ -138,6 +138,7 @@ class Admission:
         # A larger input would spill.
         self.partition_bytes = min(limits.partition_bytes, self.large_bytes // 2)
         self.worker_count = limits.job_count
+        self.final_job_count = 0  # Started on this node, including repetitions
         # A slot is one thread with its share of the memory. Tasks in separate processes use half
         # the CPU time of one task on all threads (journal/exchange.md).
         self.slot_count = max(min(limits.thread_count, self.large_bytes // _SLOT_BYTES_MIN), 1)

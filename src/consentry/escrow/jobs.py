@@ -233,6 +233,7 @@ class Jobs:
             requester=format_requester(contract),
             step_target=access.create_target(),
         )
+        self._admission.final_job_count += 1
         output = await execution.workspace.compute(job)
         reservation.release()
         try:

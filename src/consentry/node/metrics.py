@@ -44,7 +44,17 @@ class _WorkCollector(Collector):
         )
         for phase, seconds in services.run_statistics.phase_seconds.items():
             phases.add_metric([phase], seconds)
-        yield from (lengths, waits, outcomes, phases)
+        calls = CounterMetricFamily(
+            "consentry_peer_calls", "Calls to other nodes.", labels=["scope", "request"]
+        )
+        for labels, count in self._context.transport.get_call_counts().items():
+            calls.add_metric(labels, count)
+        final_jobs = CounterMetricFamily(
+            "consentry_final_jobs",
+            "Jobs started to compute a result, including repetitions.",
+            services.admission.final_job_count,
+        )
+        yield from (lengths, waits, outcomes, phases, calls, final_jobs)
 
 
 class Metrics:

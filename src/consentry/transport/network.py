@@ -2,7 +2,8 @@
 
 import asyncio
 import zlib
-from collections.abc import Callable, Sequence
+from collections import Counter
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from time import monotonic
@@ -41,6 +42,7 @@ class TlsTransport:
         self._local_calls = PendingCalls(node)
         self._links: dict[NodeId, Link] = {}
         self._node_ids: dict[str, list[NodeId]] = {}
+        self._call_counts: Counter[tuple[str, str]] = Counter()
         self._load = LoadEstimate()
         self._handshakes = HandshakeThreads()
         self._members = self._get_members()
@@ -76,12 +78,18 @@ class TlsTransport:
             respond = partial(self._local_calls.finish, call_id)
             self._dispatcher.dispatch(self._local_peer, request, respond)
             return future
+        scope = "internal" if node.member == self._node.member else "external"
+        self._call_counts[scope, request.tag] += 1
         try:
             self._get_link(node).send_request(request, future, timeout_seconds)
         except ConsentryError as error:
             # Deferred, so that a caller's retry loop always yields to the event loop.
             self._loop.call_soon(complete_future, future, error)
         return future
+
+    def get_call_counts(self) -> Mapping[tuple[str, str], int]:
+        """Return the calls to other nodes, by scope (`internal` or `external`) and request tag."""
+        return self._call_counts
 
     async def call_former_member(
         self, member: MemberInfo, index: int, request: Request[ResponseT], timeout_seconds: float

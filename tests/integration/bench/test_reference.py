@@ -19,7 +19,14 @@ from bench.reference.check import check_pass
 from bench.reference.comparison import compare_passes
 from bench.reference.dataset import TABLE_NAMES, Dataset, write_tables
 from bench.reference.driver import Load, run_pass
-from bench.reference.records import Outcome, Pass, UsageSample, decode_table, list_pass_paths, read_pass
+from bench.reference.records import (
+    Outcome,
+    Pass,
+    UsageSample,
+    decode_table,
+    list_pass_paths,
+    read_pass,
+)
 from bench.reference.report import summarize_pass, summarize_revocations
 from bench.reference.workload import MIXED_TEMPLATES, Workload, select_templates
 from consentry.devtools.alliance import LocalAlliance
