@@ -15,7 +15,7 @@ import pyarrow
 
 import consentry
 from consentry.workers import linux
-from consentry.workers.seccomp import create_filter
+from consentry.workers.seccomp import create_allowlist, create_truncation_filter
 
 # A sandboxed process can neither close nor change these two descriptors.
 LIVENESS_DESCRIPTOR = 200
@@ -82,9 +82,10 @@ def enter_sandbox(writable_directory: str | None, private_paths: Iterable[str]) 
     with open(os.devnull, "wb") as null_file:
         os.dup2(null_file.fileno(), sys.stderr.fileno())
     _restrict_files(rules)
-    program = create_filter(os.getpid(), (LIVENESS_DESCRIPTOR, LOCK_DESCRIPTOR))
-    if program is None:
-        raise linux.create_sandbox_error(f"no seccomp filter exists for {os.uname().machine}")
+    _install_filter(create_allowlist(os.getpid(), (LIVENESS_DESCRIPTOR, LOCK_DESCRIPTOR)))
+
+
+def _install_filter(program: bytes) -> None:
     instructions = ctypes.create_string_buffer(program, len(program))
     header = struct.pack("HP", len(program) // 8, ctypes.addressof(instructions))
     linux.check_sandbox_call(
@@ -96,6 +97,7 @@ def enter_sandbox(writable_directory: str | None, private_paths: Iterable[str]) 
 def restrict_writes(writable_directory: str) -> None:
     """Make every other file read-only. DuckDB's `allowed_directories` also permits overwriting."""
     _restrict_files({"/": _READ, writable_directory: _SPILL})
+    _install_filter(create_truncation_filter())
 
 
 def limit_memory(byte_count: int) -> None:

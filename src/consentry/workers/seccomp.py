@@ -1,7 +1,7 @@
-"""The system call allowlist of a sandboxed worker, as a classic BPF program.
+"""The system call filters of workers, as classic BPF programs.
 
-There is no call that creates a socket or a process, signals another process, or changes a file's
-metadata, and no `fallocate`, which can exceed RLIMIT_FSIZE. Everything else fails with EPERM.
+No allowed call creates a socket or a process, signals another process, or changes a file's
+metadata. `fallocate` is denied because it can exceed RLIMIT_FSIZE. A denied call fails with EPERM.
 Landlock decides which paths the file calls may use.
 """
 
@@ -11,6 +11,8 @@ import mmap
 import os
 import struct
 import termios
+
+from consentry.workers.linux import create_sandbox_error
 
 # Machine -> (AUDIT_ARCH value, index into the pairs of system call numbers)
 _ARCHITECTURES = {"x86_64": (0xC000003E, 0), "aarch64": (0xC00000B7, 1)}
@@ -82,6 +84,11 @@ _UNCONDITIONAL_CALLS: dict[str, tuple[int, int | None]] = {
     "restart_syscall": (219, 128),
     "poll": (7, None),
     "ppoll": (271, 73),
+    "epoll_create1": (291, 20),
+    "epoll_ctl": (233, 21),
+    "epoll_wait": (232, None),
+    "epoll_pwait": (281, 22),
+    "eventfd2": (290, 19),
     "recvmsg": (47, 212),
     "sendmsg": (46, 211),
     "sendto": (44, 206),
@@ -102,6 +109,9 @@ _CONDITIONAL_CALLS: dict[str, tuple[int, int | None]] = {
     "prlimit64": (302, 261),
     "tgkill": (234, 131),
 }
+_CALL_NUMBERS = (
+    _CONDITIONAL_CALLS | _UNCONDITIONAL_CALLS | {"truncate": (76, 45), "openat2": (437, 437)}
+)
 
 _LOAD, _JUMP_IF_EQUAL, _JUMP_IF_ANY_BIT, _RETURN = 0x20, 0x15, 0x45, 0x06
 _NUMBER_OFFSET, _ARCHITECTURE_OFFSET, _ARGUMENTS_OFFSET = 0, 4, 16  # In `struct seccomp_data`
@@ -111,20 +121,37 @@ _CLONE_THREAD = 0x10000
 _MAP_GROWSDOWN = 0x100
 
 
-def create_filter(process_id: int, protected_descriptors: tuple[int, ...]) -> bytes | None:
-    """Return the program, or None on an unsupported architecture."""
-    if os.uname().machine not in _ARCHITECTURES:
-        return None
-    architecture, index = _ARCHITECTURES[os.uname().machine]
-    conditions = _create_conditions(process_id, protected_descriptors)
+def create_allowlist(process_id: int, protected_descriptors: tuple[int, ...]) -> bytes:
+    bodies = _create_conditions(process_id, protected_descriptors)
+    return _assemble_program(bodies | dict.fromkeys(_UNCONDITIONAL_CALLS, _return(_ALLOW)), _DENY)
+
+
+def create_truncation_filter() -> bytes:
+    """Return a program that denies only the truncation of a file by its path."""
+    # A filter cannot read the flags of openat2.
+    denials = {"truncate": _return(_DENY), "openat2": _return(_ERRNO | errno.ENOSYS)}
+    return _assemble_program(_create_open_conditions() | denials, _ALLOW)
+
+
+def _assemble_program(bodies: dict[str, bytes], default_action: int) -> bytes:
+    if (machine := os.uname().machine) not in _ARCHITECTURES:
+        raise create_sandbox_error(f"no seccomp filter exists for {machine}")
+    architecture, index = _ARCHITECTURES[machine]
     program = _encode(_LOAD, _ARCHITECTURE_OFFSET)
     program += _encode(_JUMP_IF_EQUAL, architecture, 1, 0) + _return(_KILL_PROCESS)
     program += _encode(_LOAD, _NUMBER_OFFSET)
-    for name, numbers in (_CONDITIONAL_CALLS | _UNCONDITIONAL_CALLS).items():
-        if (number := numbers[index]) is not None:
-            body = conditions[name] if name in _CONDITIONAL_CALLS else _return(_ALLOW)
+    for name, body in bodies.items():
+        if (number := _CALL_NUMBERS[name][index]) is not None:
             program += _encode(_JUMP_IF_EQUAL, number, 0, len(body) // 8) + body
-    return program + _return(_DENY)
+    return program + _return(default_action)
+
+
+def _create_open_conditions() -> dict[str, bytes]:
+    """Landlock before Linux 6.2 lets O_TRUNC empty a file that may only be read."""
+    return {
+        name: _return_if_any_bit(argument_index, os.O_TRUNC, _DENY) + _return(_ALLOW)
+        for name, argument_index in (("openat", 2), ("open", 1))
+    }
 
 
 def _create_conditions(process_id: int, protected_descriptors: tuple[int, ...]) -> dict[str, bytes]:
@@ -135,9 +162,7 @@ def _create_conditions(process_id: int, protected_descriptors: tuple[int, ...]) 
     commands = (fcntl.F_GETFD, fcntl.F_SETFD, fcntl.F_GETFL, fcntl.F_DUPFD_CLOEXEC)
     requests = (termios.FIOCLEX, termios.FIONCLEX, termios.TCGETS)
     return {
-        # Landlock before Linux 6.2 lets O_TRUNC empty a file that may only be read.
-        "open": _return_if_any_bit(1, os.O_TRUNC, _DENY) + allow,
-        "openat": _return_if_any_bit(2, os.O_TRUNC, _DENY) + allow,
+        **_create_open_conditions(),
         "clone": _return_if_any_bit(0, _CLONE_THREAD, _ALLOW) + deny,
         # A filter cannot read the flags of clone3. On ENOSYS the C library uses clone.
         "clone3": _return(_ERRNO | errno.ENOSYS),

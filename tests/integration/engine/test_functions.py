@@ -238,18 +238,28 @@ def test_idle_duckdb_threads_do_not_exhaust_the_memory_limit(run_scenario):
         assert result == {"total": [45] * 5, "thread_count": [2, 2, 2, 2, 8]}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/polars_query_fails_in_function.md"
-)
+def test_function_has_at_most_64_descriptors(run_scenario):
+    body = """
+        import contextlib, select
+        instances = []
+        with contextlib.suppress(OSError):
+            for _ in range(100):
+                instances.append(select.epoll())
+        return {"count": [len(instances)]}
+        """
+
+    @run_scenario()
+    async def _(escrow, owner):
+        (count,) = (await run_function(escrow, owner, body))["count"]
+        assert 40 < count < 64
+
+
 def test_function_runs_a_polars_query(run_scenario):
     body = "import polars\nreturn polars.from_arrow(context.read()).group_by('key').len()"
 
     @run_scenario()
     async def _(escrow, owner):
-        try:
-            result = await run_function(escrow, owner, body)
-        except RefusedError as error:
-            raise AssertionError(f"the run was refused: {error}") from error
+        result = await run_function(escrow, owner, body)
         assert result["len"] == [5, 5]
 
 

@@ -31,6 +31,8 @@ from consentry.workers import sandbox
 from consentry.workers.messages import FunctionOutcome
 
 _MODULE_NAME = "contract_module"
+# Bounds epoll watches, whose per-user kernel limit also applies to the node's event loop.
+_DESCRIPTOR_COUNT_MAX = 64
 _LIBRARY_THREAD_COUNT = 2
 
 _function: Callable[[Any], object]
@@ -62,6 +64,7 @@ def prepare(memory_bytes: int, private_paths: list[str]) -> None:
     pyarrow.set_cpu_count(_LIBRARY_THREAD_COUNT)
     sandbox.limit_memory(memory_bytes)
     resource.setrlimit(resource.RLIMIT_FSIZE, (memory_bytes, memory_bytes))
+    resource.setrlimit(resource.RLIMIT_NOFILE, (_DESCRIPTOR_COUNT_MAX, _DESCRIPTOR_COUNT_MAX))
     sandbox.enter_sandbox(None, private_paths)
 
 
