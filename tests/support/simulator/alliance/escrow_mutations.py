@@ -205,7 +205,7 @@ MUTATIONS = {
             Edit("protocol.merging:has_conflict", "return any(", "return False and any(")
         ],
         task_reads_every_bucket=[
-            Edit(f"{_GRAPH}._select_pieces", "pieces.keys() & indexes", "pieces")
+            Edit(f"{_GRAPH}._select_blocks", "blocks.keys() & indexes", "blocks")
         ],
         source_skipped=[
             Edit(
