@@ -51,6 +51,7 @@ class MemberClock:
         self._get_monotonic_time = get_monotonic_time
         self._wall_origin = get_wall_time() - get_monotonic_time()
         self._has_changed = True
+        self._accepts_two_clocks = False
         self._wakeup = asyncio.Event()
         self._sampled = asyncio.Event()
         self._tasks = TaskSet()
@@ -76,8 +77,13 @@ class MemberClock:
     async def stop(self) -> None:
         await self._tasks.stop()
 
-    async def wait_until_sampled(self) -> None:
-        """Return once `get_time` follows the majority. Call this once that is reachable."""
+    async def wait_until_sampled(self, *, is_waived: bool = False) -> None:
+        """Return once `get_time` follows the majority. Call this once that is reachable.
+
+        If an operator has waived the other nodes, the first sample may rest on only two clocks.
+        """
+        if is_waived:
+            self._accepts_two_clocks = True
         while not self._sampled.is_set():
             self._wakeup.set()
             try:
@@ -138,7 +144,8 @@ class MemberClock:
         if len(offsets) > len(self._peers):  # The median of all lies between two right clocks.
             return statistics.median_low(offsets)
         # Any majority includes a right clock, so its spread bounds its error.
-        groups = itertools.combinations(sorted(offsets), max(self._majority, 3))
+        count_min = 2 if self._accepts_two_clocks and not self._sampled.is_set() else 3
+        groups = itertools.combinations(sorted(offsets), max(self._majority, count_min))
         group = min(groups, key=lambda items: items[-1] - items[0], default=None)
         if group is None or group[-1] - group[0] > _SPREAD_SECONDS_MAX:
             return None

@@ -319,7 +319,7 @@ class ReplicatedLedger:
         await self._recovery.run()
         await self.archiver.prepare_replica()
         if clock is not None:
-            await clock.wait_until_sampled()
+            await clock.wait_until_sampled(is_waived=self._recovery.has_waiver())
         self._replica.is_active = True
         self._store.listeners.append(self._call_listeners)
         self._anti_entropy.start()

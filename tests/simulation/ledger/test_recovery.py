@@ -51,7 +51,7 @@ def test_end_of_recovery_with_disagreeing_clocks_has_no_effect():
     async def run_scenario():
         world = World(0, {"bank": 3}, ClockMachine)
         first, second, _ = world.list_machines("bank")
-        second.clock_error = 3.0
+        second.clock_error = 301.0
         first.boot()
         second.boot()
         await asyncio.sleep(5)
@@ -64,7 +64,6 @@ def test_end_of_recovery_with_disagreeing_clocks_has_no_effect():
     run_simulation(run_scenario())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hold needs the majority's time")
 def test_recovery_can_end_while_the_clocks_differ_by_seconds():
     async def run_scenario():
         world = World(0, {"bank": 3}, ClockMachine)

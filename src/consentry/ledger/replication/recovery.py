@@ -44,7 +44,7 @@ class _Report:
 async def _try_sample_clock(clock: MemberClock) -> bool:
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(_CLOCK_TIMEOUT_SECONDS):
-            await clock.wait_until_sampled()
+            await clock.wait_until_sampled(is_waived=True)
         return True
     return False
 
@@ -202,10 +202,10 @@ class Recovery:
     def _start_history(self) -> None:
         """Start a history, unless an operator or another node of this cold start has done so."""
         history, boot_ids = self._history, set(self._list_boot_ids())
-        if not self._has_waiver() and not boot_ids.issubset(history.get_state().boot_ids):
+        if not self.has_waiver() and not boot_ids.issubset(history.get_state().boot_ids):
             self._store.store_records(history.create_records(boot_ids))
 
-    def _has_waiver(self) -> bool:
+    def has_waiver(self) -> bool:
         return bool(self._store.index.find_entries((WAIVER_PREFIX + self._environment.boot_id,)))
 
     def _is_known_decided(self, key: str) -> bool:
@@ -226,7 +226,7 @@ class Recovery:
     def _is_sufficient(self, states: list[ReplicaState]) -> bool:
         if sum(state.is_active for state in states) >= self._majority:
             return True
-        if self._has_waiver():
+        if self.has_waiver():
             return len(states) + 1 >= self._majority
         # A majority of blank disks may have lost every copy of a record, or be a mistaken restore.
         is_initialized = self._history.get_state().is_initialized
