@@ -29,6 +29,8 @@ def test_scanner_cannot_truncate_a_part_under_landlock_version_2(tmp_path, state
     source = f"""
 import os, sys
 from consentry.workers import linux, sandbox
+if os.fork():  # The child has one thread.
+    sys.exit(os.wait()[1])
 path, spill_directory = sys.argv[1:]
 version = min(linux.get_landlock_version(), 2)
 linux.get_landlock_version = lambda: version
