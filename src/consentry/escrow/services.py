@@ -15,6 +15,7 @@ from consentry.escrow.jobs import Jobs
 from consentry.escrow.load_reports import LoadReports
 from consentry.escrow.results import ResultSender
 from consentry.escrow.stages.sessions import Sessions
+from consentry.escrow.store.deletion_reporter import DeletionReporter
 from consentry.escrow.store.retained_inputs import RetainedInputs
 from consentry.escrow.store.retention import Retention
 from consentry.escrow.store.saved_steps import SavedSteps
@@ -37,8 +38,9 @@ def start_escrow(
     key_sender = KeySender(resources, releases)
     stager = Stager(resources, attempts, key_sender, retained, admission.partition_bytes)
     saved_steps, pieces = SavedSteps(resources, contracts.plans), StepPieces(resources)
-    deletions = StepDeletions(resources, saved_steps, pieces, limits.saved_step_bytes)
-    retention = Retention(resources, pieces, deletions)
+    reporter = DeletionReporter(resources)
+    deletions = StepDeletions(resources, saved_steps, pieces, reporter, limits.saved_step_bytes)
+    retention = Retention(resources, pieces, deletions, reporter)
     sessions = Sessions(
         resources, contracts, attempts, admission, cancellations, runner, retained, pieces
     )
@@ -53,6 +55,7 @@ def start_escrow(
     ResultSender(resources, attempts, releases).start()
     saved_steps.start()
     pieces.start()
+    reporter.start()
     deletions.start()
     retention.start()
     retained.start()

@@ -83,12 +83,7 @@ def test_revocation_deletes_the_file_of_a_result_that_may_have_expired(valid_for
     run_simulation(run_scenario())
 
 
-LACKS_RECEIPT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a deletion by expiry has no receipt"
-)
-
-
-@pytest.mark.parametrize("valid_for", ["1h", pytest.param("2m", marks=LACKS_RECEIPT)])
+@pytest.mark.parametrize("valid_for", ["1h", "2m"])
 def test_revocation_obtains_the_receipt_of_a_result_that_may_have_expired(valid_for):
     async def run_scenario():
         async with start_workload(0) as workload:

@@ -13,6 +13,7 @@ from consentry.consent.messages import (
     ListStoredContracts,
 )
 from consentry.consent.resources import Resources
+from consentry.escrow.store.deletion_reporter import SWEEP_INTERVAL_SECONDS, DeletionReporter
 from consentry.escrow.store.objects import (
     PARTIAL_OUTPUT_GROUP,
     RESULT_GROUP,
@@ -38,7 +39,6 @@ from consentry.wire.consent import DeletionReceipt
 from consentry.wire.signing import Signed
 from consentry.wire.views import Holding
 
-_SWEEP_INTERVAL_SECONDS = 60.0
 _DELETION_BATCH_SIZE = 500
 _RECEIPT_TOPIC = "issued_receipt"
 _LATE_DELETION_SECONDS = 5.0  # Lets a running request find the object, and return its receipt
@@ -53,10 +53,17 @@ def _get_withdrawal_key(contract_id: str, approver: str) -> str:
 
 
 class Retention:
-    def __init__(self, resources: Resources, pieces: StepPieces, deletions: StepDeletions) -> None:
+    def __init__(
+        self,
+        resources: Resources,
+        pieces: StepPieces,
+        deletions: StepDeletions,
+        reporter: DeletionReporter,
+    ) -> None:
         self._resources = resources
         self._pieces = pieces
         self._deletions = deletions
+        self._reporter = reporter
         self._swept_epoch = 0  # No result of an earlier epoch remains
 
     def start(self) -> None:
@@ -65,7 +72,7 @@ class Retention:
         resources.transport.register(DeleteDerivedData, self._handle_deletion)
         resources.transport.register(DeleteSavedSteps, self._handle_step_deletion)
         resources.transport.register(ListStoredContracts, self._handle_contract_listing)
-        resources.tasks.start_periodic(_SWEEP_INTERVAL_SECONDS, self._delete_expired_objects)
+        resources.tasks.start_periodic(SWEEP_INTERVAL_SECONDS, self._delete_expired_objects)
         for object_type in (StoredResult, SavedStep, RetainedCells):
             listener = partial(self._observe_object, object_type)
             resources.ledger.add_listener(f"{object_type.group}/", listener)
@@ -136,8 +143,7 @@ class Retention:
             batch = results[offset : offset + _DELETION_BATCH_SIZE]
             # The files come first, because a revocation skips a result whose record is closed.
             await gather_or_cancel(self._resources.blobs.delete(item.blob) for item in batch)
-            closures = [self._resources.create_closure(item.key) for item in batch]
-            await self._resources.ledger.append(closures, is_urgent=False)
+            await gather_or_cancel(map(self._reporter.record_deletion, batch))
 
     async def _list_open_objects(self) -> list[StoredObject]:
         """Return the saved steps, the partial outputs and the retained cells."""

@@ -5,42 +5,38 @@ that returns with an old disk, learns of the closed record when it recovers, and
 """
 
 from collections.abc import Collection, Iterable, Sequence
-from contextlib import suppress
 
-from msgspec import Struct
-
-from consentry.consent.invalidation.deletion_reports import ReportDeletion
 from consentry.consent.resources import Resources
+from consentry.escrow.store.deletion_reporter import (
+    SWEEP_INTERVAL_SECONDS,
+    DeletionReporter,
+    is_overdue,
+)
 from consentry.escrow.store.objects import SAVED_STEP_GROUP, SavedStep
 from consentry.escrow.store.saved_steps import SavedSteps
 from consentry.escrow.store.step_pieces import StepPieces
-from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record
+from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.encoding import decode
-from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.runtime.tasks import gather_or_cancel
-from consentry.transport.hedging import call_member
-from consentry.wire.consent import DeletionReceipt
 from consentry.wire.saved_steps import StepPiece
-from consentry.wire.signing import Signed
 
-_SWEEP_INTERVAL_SECONDS = 60.0
-_REPORT_GROUP = "unreported_deletion"
 # What a step counts for at least, so that the quota also bounds the records in memory
 _STEP_BYTES_MIN = 1 << 20
 
 
-class _Report(Struct, frozen=True):
-    approver: str
-    receipt: Signed
-
-
 class StepDeletions:
     def __init__(
-        self, resources: Resources, saved_steps: SavedSteps, pieces: StepPieces, quota_bytes: int
+        self,
+        resources: Resources,
+        saved_steps: SavedSteps,
+        pieces: StepPieces,
+        reporter: DeletionReporter,
+        quota_bytes: int,
     ) -> None:
         self._resources = resources
         self._saved_steps = saved_steps
         self._pieces = pieces
+        self._reporter = reporter
         self._quota_bytes = quota_bytes
         self._is_sweeping = self._is_sweep_due = False
         self._deleting_keys: set[str] = set()
@@ -49,8 +45,7 @@ class StepDeletions:
         resources = self._resources
         resources.ledger.add_listener(f"{SAVED_STEP_GROUP}/", lambda _: self.start_sweep())
         resources.ledger.add_listener(f"{CLOSED_PREFIX}{SAVED_STEP_GROUP}/", self._handle_closure)
-        resources.tasks.start_periodic(_SWEEP_INTERVAL_SECONDS, self._sweep_steps)
-        resources.tasks.start_periodic(_SWEEP_INTERVAL_SECONDS, self._repeat_reports)
+        resources.tasks.start_periodic(SWEEP_INTERVAL_SECONDS, self._sweep_steps)
         self.start_sweep()
 
     def start_sweep(self) -> None:
@@ -66,43 +61,8 @@ class StepDeletions:
             self._deleting_keys -= by_key.keys()
 
     async def _delete_step(self, step: SavedStep) -> None:
-        resources, step_id = self._resources, step.blob.blob_id
         await self._pieces.delete_pieces(step.pieces)
-        now = resources.environment.get_time()
-        signed = resources.signer.sign(DeletionReceipt(step.contract_id, (step_id,), now))
-        closure = resources.create_closure(step.key)
-        reports = [
-            resources.create_record(
-                f"{_REPORT_GROUP}/{step_id}/{name}", _Report(name, signed), group=_REPORT_GROUP
-            )
-            for name in step.approvers
-        ]
-        with suppress(GuardError):  # Another node has deleted it, and has signed a receipt
-            await resources.ledger.append([closure, *reports], [closure.key])
-            for record in reports:
-                resources.tasks.start(self._send_report(record))
-
-    async def _send_report(self, record: Record) -> None:
-        resources, report = self._resources, decode(record.value, _Report)
-        try:
-            if report.approver in resources.environment.roster:
-                request = ReportDeletion(report.receipt)
-                await call_member(resources.transport, report.approver, request)
-        except UnavailableError:
-            return
-        except ConsentryError:
-            pass  # The approver's final answer
-        resources.ledger.publish([resources.create_closure(record.key)])
-
-    async def _repeat_reports(self) -> None:
-        records = self._resources.ledger.list_open_local(_REPORT_GROUP)
-        await gather_or_cancel(self._send_report(r) for r in records if self._is_overdue(r.time))
-
-    def _is_overdue(self, time: float) -> bool:
-        """The nodes take over at different times, so that one usually suffices."""
-        environment = self._resources.environment
-        delay_seconds = (1 + environment.node.index) * _SWEEP_INTERVAL_SECONDS
-        return environment.get_time() > time + delay_seconds
+        await self._reporter.record_deletion(step)
 
     def _handle_closure(self, closure: Record) -> None:
         record = self._resources.ledger.get_local(closure.key.removeprefix(CLOSED_PREFIX))
@@ -153,7 +113,7 @@ class StepDeletions:
                 if is_lost or is_expired or not self._saved_steps.is_readable(step):
                     evictions.append(step)
                     continue
-            if self._is_overdue(step.expires_at):
+            if is_overdue(self._resources.environment, step.expires_at):
                 evictions.append(step)
             elif pieces:
                 use_time = max(use_times.setdefault(piece.piece_id, now) for piece in pieces)
