@@ -113,7 +113,6 @@ def _print_contract(info: "ContractInfo") -> None:
     print_flows(info.flows, contract.escrows, contract.recipients, info.summary)
     print_fields(
         {
-            **{f"${parameter.name}": parameter.value for parameter in contract.parameters},
             **{
                 f"Our {name}": value for name, value in msgspec.to_builtins(info.conditions).items()
             },

@@ -186,7 +186,9 @@ def cancel(run_id: str) -> None:
 
 @click.command(cls=Command)
 @limit_option
-@click.option("--search", default="", help="A part of a title, a run id or a contract id.")
+@click.option(
+    "--search", default="", help="A part of a title, case reference, run id or contract id."
+)
 def runs(limit: int, search: str) -> None:
     """List your runs and those that name you as a recipient, newest first."""
     found = connect().list_runs(limit, search)

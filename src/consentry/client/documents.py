@@ -9,7 +9,7 @@ import msgspec
 
 from consentry.contracts.drafts import draft_to_document, load_draft, parse_draft
 from consentry.contracts.repetition import format_compact_draft
-from consentry.model.documents import DOCUMENT_BYTES_MAX, load_document, reraise_as
+from consentry.model.documents import DOCUMENT_BYTES_MAX, VALUE_COUNT_MAX, load_document, reraise_as
 from consentry.model.errors import (
     ConflictError,
     InvalidContractError,
@@ -37,7 +37,28 @@ def _read_draft(contract: Contract | Document) -> Contract:
     if _is_path(source):
         return load_draft(source)
     fields = msgspec.structs.asdict(source) if isinstance(source, Contract) else source
+    if isinstance(fields, Mapping) and isinstance(parameters := fields.get("parameters"), Mapping):
+        parameters = {name: _convert_array(name, value) for name, value in parameters.items()}
+        fields = {**fields, "parameters": parameters}
     return parse_draft(fields, Path.cwd())
+
+
+def _convert_array(name: str, value: Any, is_item: bool = False) -> Any:
+    """Return the Python form of a NumPy, pandas, Polars or Arrow array, or of a NumPy scalar."""
+    if isinstance(value, list | tuple) and not is_item:
+        return [_convert_array(name, item, is_item=True) for item in value[: VALUE_COUNT_MAX + 1]]
+    if not hasattr(value, "__array__"):
+        return value
+    import pyarrow  # `tolist` would turn a datetime64 with nanoseconds into an integer.
+
+    try:
+        if (shape := getattr(value, "shape", (0,))) == ():
+            return pyarrow.array(value.reshape(1))[0].as_py()
+        if len(shape) > 1:
+            raise ValueError(f"expected one dimension, got shape={shape}")
+        return pyarrow.array(value)[: VALUE_COUNT_MAX + 1].to_pylist()
+    except (ValueError, pyarrow.ArrowException) as error:
+        raise InvalidContractError(f"parameters.{name}: {error}") from None
 
 
 def encode_contract(contract: Contract | Document) -> bytes:

@@ -1,5 +1,6 @@
 """Converts a result to a data frame without changing a value."""
 
+from importlib.util import find_spec
 from typing import Any
 
 import pyarrow
@@ -10,6 +11,11 @@ from consentry.columnar.arrow_trees import iter_arrays
 from consentry.model.errors import InvalidRequestError
 
 _MICROSECONDS_PER_DAY = 86_400_000_000
+
+
+def check_installed(package: str) -> None:
+    if find_spec(package) is None:
+        raise ModuleNotFoundError(f"fetch_{package} needs `pip install {package}`", name=package)
 
 
 def convert_to_pandas(table: pyarrow.Table) -> Any:

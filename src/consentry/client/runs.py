@@ -87,14 +87,16 @@ class AsyncRun:
 
     async def fetch_pandas(self, timeout_seconds: float | None = None) -> Any:
         """Return the result as a pandas DataFrame with Arrow types, which keep integers exact."""
-        from consentry.client.frames import convert_to_pandas
+        from consentry.client.frames import check_installed, convert_to_pandas
 
+        check_installed("pandas")
         return convert_to_pandas(await self.fetch_result(timeout_seconds))
 
     async def fetch_polars(self, timeout_seconds: float | None = None) -> Any:
         """Return the result as a Polars DataFrame."""
-        from consentry.client.frames import convert_to_polars
+        from consentry.client.frames import check_installed, convert_to_polars
 
+        check_installed("polars")
         return convert_to_polars(await self.fetch_result(timeout_seconds))
 
 
@@ -163,7 +165,7 @@ class RunMethods(ClientBase):
     async def list_runs(self, limit: int | None = None, search: str = "") -> Listing[AsyncRun]:
         """Return the user's runs and those that name the user as a recipient, newest first.
 
-        `search` is a part of a title, a run id or a contract id.
+        `search` is a part of a title, case reference, run id or contract id.
         """
         query = {"search": search or None}
         statuses = await self._session.read_listing("/v1/runs", RunStatus, query, limit)

@@ -30,7 +30,8 @@ class ListReceivedRuns(Request[list[RunReport]], frozen=True):
 
 
 def matches_search(run: RunRecord, search: str) -> bool:
-    return search.strip().casefold() in f"{run.title}\n{run.run_id}\n{run.contract_id}".casefold()
+    text = "\n".join((run.title, run.case_reference, run.run_id, run.contract_id))
+    return search.strip().casefold() in text.casefold()
 
 
 def select_newest(reports: Sequence[RunReport], limit: int) -> list[RunReport]:

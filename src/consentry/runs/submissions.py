@@ -149,6 +149,7 @@ class Submissions:
             resources.environment.node.index,
             resources.environment.get_time(),
             planning_seconds,
+            proposal.contract.case_reference or "",
         )
         record = Record(key, encode(run), run.submitted_at, RUN_GROUP, RUN_TOPIC, user_name)
         contract_record = self._contracts.create_record(proposal)

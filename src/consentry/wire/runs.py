@@ -38,6 +38,7 @@ class RunRecord(Struct, frozen=True):
     gateway_index: int  # The first node in the order of driver takeover
     submitted_at: float
     planning_seconds: float = 0.0
+    case_reference: str = ""  # For searches
 
 
 class RefusedSubmission(Struct, frozen=True):

@@ -43,3 +43,9 @@ def test_indexed_audit_searches_equal_a_full_scan(alliance, analyst):
         found = list(auditor.iter_audit_records(**{field: value}))
         assert [record.key for record in found] == [record.key for record in expected]
         assert expected_kinds <= {record.kind for record in found}
+
+
+def test_run_search_matches_the_case_reference(analyst):
+    run = analyst.submit(create_contract(case_reference="CASE-77"))
+    analyst.submit(create_contract(case_reference="CASE-78"))
+    assert [item.run_id for item in analyst.list_runs(search="case-77")] == [run.run_id]

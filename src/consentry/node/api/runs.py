@@ -84,7 +84,7 @@ async def list_runs(
 ) -> Page[RunStatus]:
     """List the user's runs and those that name the user as a recipient, newest first.
 
-    `search` is a part of a title, a run id or a contract id.
+    `search` is a part of a title, case reference, run id or contract id.
     """
     gateway = call.context.services.gateway
     runs, unavailable = await gateway.list_runs(call.user, parse_cursor(cursor), limit, search)

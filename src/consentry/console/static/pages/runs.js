@@ -66,7 +66,7 @@ export async function renderPage({ query: { search }, signal }) {
       emptyState: createEmptyState(
         "No runs",
         search
-          ? "No title or id contains this text."
+          ? "No title, case reference or id contains this text."
           : "A run starts when an analyst submits a contract.",
       ),
       getDelaySeconds: (runs) =>
