@@ -250,12 +250,18 @@ MUTATIONS = {
         delete_step_during_outage,
         piece_of_deleted_step_returns=[_UNSWEPT],
         expiry_needs_the_coordinating_node=[
-            Edit(f"{_DELETIONS}._select_evictions", "self._is_overdue(step.expires_at)", "False")
+            Edit(
+                f"{_DELETIONS}._select_evictions",
+                "is_overdue(self._resources.environment, step.expires_at)",
+                "False",
+            )
         ],
     ),
     **group_mutations(
         expire_step_while_owner_is_down,
-        receipt_of_expiry_lost=[Edit(f"{_DELETIONS}._send_report", "return", "pass")],
+        receipt_of_expiry_lost=[
+            Edit("escrow.store.deletion_reporter:DeletionReporter._send_report", "return", "pass")
+        ],
     ),
     **group_mutations(
         damage_piece,
