@@ -33,7 +33,9 @@ def test_amounts_in_one_currency_need_a_declared_type(values, expected_values):
     assert convert(content, schema={"v": MONEY})["v"] == (MONEY, expected_values)
 
 
-@pytest.mark.parametrize("values", [["5 EUR", "6 USD"], ["$5", "C$6"], ["$5", "1$2"]])
+@pytest.mark.parametrize(
+    "values", [["5 EUR", "6 USD"], ["$5", "C$6"], ["$5", "1$2"], ["1.50", "50¢"]]
+)
 def test_second_currency_is_refused_despite_a_declared_type(values):
     with pytest.raises(InvalidRequestError, match="line 3, column 'v'"):
         convert(create_column(*values), schema={"v": MONEY})
@@ -42,7 +44,17 @@ def test_second_currency_is_refused_despite_a_declared_type(values):
 @pytest.mark.parametrize(
     "value",
     [
-        *("1,240.50 CR", "95 DR", "12,50 S", "12.5%", "12,-", "- 12.50", "12.50+", "\u201312.50"),
+        *(
+            "1,240.50 CR",
+            "95 DR",
+            "12,50 S",
+            "12.5%",
+            "5¢",
+            "12,-",
+            "- 12.50",
+            "12.50+",
+            "\u201312.50",
+        ),
         *("$12.50 USD", "0.00125 BTC", "1\u2009240,50", "12.50\u00a0", "1,5E-07", "-0012.50"),
         *("9:05", "13. Januar 2026", "Jan-26", "2026年1月13日", "2026-01-13 10:00 CET"),
         *("Tue Jan 13 10:00:00 UTC 2026", "January 13th, 2026", "13-JAN-26 10.00.00.000000 AM"),
@@ -150,9 +162,14 @@ def test_option_for_a_parquet_column_needs_a_type(tmp_path, value, options, sql_
     assert convert(path, schema={"v": sql_type}, **options)["v"][1] == [expected]
 
 
-def test_null_values_apply_to_the_text_of_a_parquet_file(tmp_path):
-    pq.write_table(pa.table({"v": ["N/A", "", " a"]}), path := tmp_path / "a.parquet")
-    assert convert(path, null_values=["N/A"])["v"][1] == [None, "", " a"]
+def test_null_values_apply_to_a_parquet_file(tmp_path):
+    columns = {"text": ["N/A", "", " a"], "count": [-999, 0, 10], "rate": [-999.0, -999.5, None]}
+    pq.write_table(pa.table(columns), path := tmp_path / "a.parquet")
+    assert convert(path, null_values=["N/A", "-999", "1"]) == {
+        "text": ("VARCHAR", [None, "", " a"]),
+        "count": ("BIGINT", [None, "0", "10"]),
+        "rate": ("DOUBLE", [None, "-999.5", None]),
+    }
 
 
 @pytest.mark.parametrize(

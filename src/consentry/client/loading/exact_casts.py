@@ -17,7 +17,7 @@ LOSSY_TYPE_PATTERN = re.compile("INTERVAL|TIME WITH")  # Parquet stores only som
 INTERVAL_MILLISECONDS_MAX = 2**32 - 1  # The Parquet writer turns more hours into days.
 
 _EXACT_NUMBER_TYPE_IDS = INTEGER_TYPE_IDS | {"decimal", "hugeint", "uhugeint", "bignum"}
-_NESTED_TYPE_IDS = frozenset({"list", "array", "map", "struct"})
+NESTED_TYPE_IDS = frozenset({"list", "array", "map", "struct"})
 _QUOTED_ESCAPE_PATTERN = r"""["']([^\\]|\\.)*\\[^\\"'/]"""
 
 
@@ -32,7 +32,7 @@ def cast_exactly(value: str, source_type: str, target_type: str) -> str:
 def cast_text(text: str, sql_type: DuckDBPyType) -> str:
     """Return SQL for `text` as `sql_type`, or NULL if the cast would lose an escaped character."""
     cast = f"TRY_CAST({text} AS {sql_type})"
-    if sql_type.id not in _NESTED_TYPE_IDS:
+    if sql_type.id not in NESTED_TYPE_IDS:
         return cast
     # Within quotes, that cast drops each backslash. The cast from JSON decodes escapes, but rounds
     # numbers and ignores keys, so both must agree on the text without its escapes.
@@ -66,7 +66,7 @@ def format_text_test(text: str, sql_type: DuckDBPyType, depth: int = 0) -> str:
         return f"NOT list_contains(list_transform({items}, lambda item_{depth}: {test}), false)"
 
     children: dict[str, Any] = {}
-    if sql_type.id in _NESTED_TYPE_IDS:
+    if sql_type.id in NESTED_TYPE_IDS:
         children = dict(sql_type.children)
     if sql_type.id in ("list", "array"):
         tests = [test_items(f"TRY_CAST({text} AS VARCHAR[])", children["child"])]

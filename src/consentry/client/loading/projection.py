@@ -14,6 +14,7 @@ from consentry.client.loading.date_columns import DATE_NAME_PATTERN, is_date_nam
 from consentry.client.loading.exact_casts import (
     INTEGER_TYPE_IDS,
     LOSSY_TYPE_PATTERN,
+    NESTED_TYPE_IDS,
     NUMBER_TYPE_IDS,
     cast_exactly,
     format_text_test,
@@ -143,7 +144,6 @@ class Projection:
 
     def list_expressions(self) -> list[str]:
         expressions = []
-        null_values = ", ".join(map(quote_literal, self._source.text_options.null_values))
         for output in self._outputs:
             sql = output.column
             if conversion := output.conversion:
@@ -151,8 +151,8 @@ class Projection:
                 sql = f"coalesce({conversion.sql}, {failure})"
             elif output.index in self._source.text_indexes:
                 sql = clean_text(sql, self._source.get_text_options(output.index))
-            elif output.source_type.id == "varchar" and null_values:
-                sql = f"CASE WHEN {sql} NOT IN ({null_values}) THEN {sql} END"
+            if is_null := self._format_null_test(output):
+                sql = f"CASE WHEN NOT ({is_null}) THEN {sql} END"
             expressions.append(f"{sql} AS {quote_identifier(output.name)}")
         return expressions
 
@@ -167,6 +167,17 @@ class Projection:
                     or f"is not exactly representable as {conversion.type}. Correct the value, or "
                     "declare another type in schema",
                 )
+
+    def _format_null_test(self, output: _Output) -> str | None:
+        """Return SQL for whether a typed column prints one of `null_values`, if it can."""
+        null_values = ", ".join(map(quote_literal, self._source.text_options.null_values))
+        source, text = self._source, f"{output.column}::VARCHAR"
+        if not null_values or output.source_type.id in NESTED_TYPE_IDS:
+            return None
+        if output.source_type.id in NUMBER_TYPE_IDS or output.index in source.decimal_indexes:
+            shortest = rf"regexp_replace({text}, '\.0*$|(\.\d*[1-9])0+$', '\1')"
+            return f"{text} IN ({null_values}) OR {shortest} IN ({null_values})"
+        return None if output.index in source.text_indexes else f"{text} IN ({null_values})"
 
     def _select_outputs(
         self, mapping: ColumnMapping, table_columns: Sequence[Column]

@@ -102,7 +102,7 @@ _CURRENCY_CODES = (
     "SAR|SBD|SCR|SDG|SEK|SGD|SHP|SLE|SOS|SRD|SSP|STN|SYP|SZL|THB|TJS|TMT|TND|TOP|TRY|TTD|TWD|TZS|"
     "UAH|UGX|USD|UYU|UZS|VES|VND|VUV|WST|XAF|XCD|XCG|XOF|XPF|YER|ZAR|ZMW|ZWG"
 )
-_CURRENCY_SYMBOL = r"[A-Z]{0,3}\p{Sc}"
+_CURRENCY_SYMBOL = r"[A-Z]{0,3}[^\P{Sc}¢\x{FFE0}]"  # Any but a cent sign, which scales the amount
 _CURRENCY_NAME = rf"({_CURRENCY_CODES}|(zł|[Kk]r|Kč|Ft|S?Fr|lei|лв|грн|TL|Rs|Rp|RMB?|円|元|원)\.?)"
 _CURRENCY = f"({_CURRENCY_SYMBOL}|{_CURRENCY_NAME})"
 _LETTER = r"[A-Za-z\x{C0}-\x{52F}]"  # Latin, Greek or Cyrillic. All letters compile slowly.
@@ -121,7 +121,7 @@ _CURRENCY_AMOUNT = (
 _UNIT = r"(%|(?i:CR|DR|DB)\.?)"
 _OTHER_NUMBER = (
     rf"[\pZ\t]*({_OPENING}({_CENTS}|\d+([.,]\d*)?){_CLOSING}|{_CURRENCY_AMOUNT})[\pZ\t]*"
-    rf"|{_OPENING}{_AMOUNT}(\pZ*%|\pZ+{_UNIT}){_CLOSING}|{_UNIT}\pZ*{_CENTS}"
+    rf"|{_OPENING}{_AMOUNT}(\pZ*[%¢]|\pZ+{_UNIT}){_CLOSING}|{_UNIT}\pZ*{_CENTS}"
     rf"|({_OPENING}{_CENTS}|{_CURRENCY_AMOUNT})\pZ*{_LETTER}{{1,4}}\.?|R\pZ{_CENTS}"
     rf"|{_OPENING}{_AMOUNT}[.,]\d+\pZ[A-Z]{{3,4}}|{_OPENING}\d+[.,]\d+[eE][-+]\d{{1,3}}"
 )
