@@ -71,7 +71,7 @@ class DeletionRequest(Struct, frozen=True, forbid_unknown_fields=True):
     purge: bool = False  # Also delete the table's old parts and saved steps at once
     request_id: Name | None = None  # A retry with the same id returns the first outcome.
     # Fails if rows were removed or replaced since this snapshot, or if a later row would be deleted
-    expected_snapshot_id: Name | None = None
+    expected_snapshot_id: Annotated[str, Meta(max_length=256)] | None = None
 
 
 class TableChange(Struct, frozen=True):

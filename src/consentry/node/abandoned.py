@@ -1,5 +1,6 @@
 """Keeps the files of a ledger replica that the node has replaced, and applies purges to them."""
 
+import asyncio
 import shutil
 import tempfile
 import time
@@ -14,31 +15,29 @@ from consentry.model.errors import UnavailableError
 from consentry.model.files import sync_paths, sync_tree, write_file
 from consentry.node.config import ABANDONED_DIRECTORY_NAME, BLOB_DIRECTORY_NAME, LEDGER_FILE_NAME
 from consentry.runtime.tasks import TaskSet
-from consentry.tables.parts import get_column_names
 from consentry.tables.records import (
     BLOB_PREFIX,
     CATALOG_PREFIX,
+    PART_GROUP,
     SNAPSHOT_PREFIX,
     CatalogVersion,
     Snapshot,
+    Upload,
     ValueT,
     decode_value,
 )
 from consentry.wire.records import get_sequence_key
-from consentry.workers.interface import Engine
 
 # The table parts that the node had at that time. It exists until `move_unknown_blobs` has run.
 _BLOB_LIST_NAME = "blobs.txt"
 _TABLES_FILE_NAME = "tables.json"  # An `AbandonedTables`
 _PURGE_LIST_NAME = "purges.txt"  # Its earlier form, with only the `purge_ids`
 _PURGE_INTERVAL_SECONDS = 1.0
-_COLUMN_TASK = "tables.parquet_tasks:read_column_names"
 _PARQUET_MAGIC = b"PAR1"
 
 
 class AbandonedTable(msgspec.Struct):
     blob_ids: set[str] = set()
-    column_sets: set[frozenset[str]] = set()
 
 
 class AbandonedTables(msgspec.Struct):
@@ -63,7 +62,11 @@ def describe_tables(ledger: Ledger) -> AbandonedTables:
         if snapshot := _find_value(ledger, SNAPSHOT_PREFIX + snapshot_id, Snapshot):
             table = tables.setdefault(snapshot.table.name, AbandonedTable())
             table.blob_ids.update(part.blob.blob_id for part in snapshot.parts)
-            table.column_sets.add(get_column_names(snapshot.table.columns))
+    with suppress(UnavailableError):
+        for record in ledger.list_open_local(PART_GROUP):
+            if (upload := decode_value(record, Upload)).table is not None:
+                table = tables.setdefault(upload.table, AbandonedTable())
+                table.blob_ids.add(upload.part.blob.blob_id)
     return AbandonedTables(set(list_purge_ids(ledger)[0]), tables)
 
 
@@ -115,10 +118,9 @@ def list_purge_ids(ledger: Ledger) -> tuple[list[str], bool]:
 class AbandonedPartPurger:
     """Deletes the abandoned table parts that may have rows of a purged table."""
 
-    def __init__(self, directory: Path, ledger: Ledger, engine: Engine) -> None:
+    def __init__(self, directory: Path, ledger: Ledger) -> None:
         self._parent = directory / ABANDONED_DIRECTORY_NAME
         self._ledger = ledger
-        self._engine = engine
         self._tasks = TaskSet()
         self._applied_version: Record | None = None  # All purges up to this catalog record
 
@@ -142,7 +144,9 @@ class AbandonedPartPurger:
             state = msgspec.json.decode(path.read_bytes(), type=AbandonedTables)
             for purge_id in sorted(set(purge_ids) - state.purge_ids):
                 if snapshot := _find_value(self._ledger, SNAPSHOT_PREFIX + purge_id, Snapshot):
-                    await self._delete_parts(path.with_name(BLOB_DIRECTORY_NAME), state, snapshot)
+                    await _delete_parts(
+                        path.with_name(BLOB_DIRECTORY_NAME), state, snapshot.table.name
+                    )
                     state.purge_ids.add(purge_id)
                     write_file(path, msgspec.json.encode(state))
                 else:
@@ -150,23 +154,14 @@ class AbandonedPartPurger:
         if is_complete:
             self._applied_version = version
 
-    async def _delete_parts(
-        self, directory: Path, state: AbandonedTables, snapshot: Snapshot
-    ) -> None:
-        """Apply the purge in `snapshot`, and remove its table from `state`."""
-        assert snapshot.purge is not None
-        table = state.tables.pop(snapshot.table.name, AbandonedTable())
-        column_sets = table.column_sets.union(snapshot.purge.column_sets)
-        for path in sorted(directory.glob("*")):
-            if any(path.name in other.blob_ids for other in state.tables.values()):
-                continue
-            if path.name not in table.blob_ids:  # An unused upload names no table.
-                names = await self._engine.run_task(_COLUMN_TASK, (str(path),), frozenset[str])
-                # Either history may have added columns to the table.
-                if not any(names <= item or item <= names for item in column_sets):
-                    continue
-            path.unlink(missing_ok=True)
-            sync_paths([directory])
+
+async def _delete_parts(directory: Path, state: AbandonedTables, name: str) -> None:
+    """Remove the table `name` from `state`, and delete each part that no other table has."""
+    state.tables.pop(name, None)
+    for path in sorted(directory.glob("*")):
+        if all(path.name not in other.blob_ids for other in state.tables.values()):
+            await asyncio.to_thread(path.unlink, missing_ok=True)
+            await asyncio.to_thread(sync_paths, [directory])
 
 
 def _find_value(ledger: Ledger, key: str, value_type: type[ValueT]) -> ValueT | None:

@@ -164,7 +164,7 @@ async def _start_node(
     await context.ledger.wait_until_active()
     context.roster_store.load_local()
     move_unknown_blobs(config.directory, context.ledger)
-    purger = AbandonedPartPurger(config.directory, context.ledger, context.engine)
+    purger = AbandonedPartPurger(config.directory, context.ledger)
     archiver = context.ledger.archiver
     for component in (context.blobs, context.tables, context.services, archiver, purger):
         component.start()

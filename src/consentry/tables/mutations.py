@@ -34,7 +34,12 @@ from consentry.runtime.tasks import gather_or_cancel
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.change_lock import RESERVATION_SECONDS
 from consentry.tables.parts import PartStore
-from consentry.tables.purging import PurgedHistory, delete_history, record_purge
+from consentry.tables.purging import (
+    PurgedHistory,
+    delete_history,
+    is_table_name_known,
+    record_purge,
+)
 from consentry.tables.records import CatalogVersion, Part, Snapshot
 from consentry.tables.removal import Removal, RowRemover
 from consentry.tables.retention import PartRetention
@@ -184,7 +189,7 @@ class TableMutations:
 
         async def remove_rows(base: Snapshot) -> Removal:
             nonlocal checked_columns
-            if base.table.columns != checked_columns:
+            if base.table.snapshot_id and base.table.columns != checked_columns:
                 arguments = (base.table.columns, request.where)
                 await self._engine.run_task(
                     f"{_TASK_MODULE}:check_condition", arguments, type(None)
@@ -199,7 +204,7 @@ class TableMutations:
                 await self._apply_removal(user, version, base, removal), is_edited=True
             )
             return (
-                await record_purge(self._catalog, self._parts, self._retention, version, snapshot)
+                await record_purge(self._catalog, self._retention, version, snapshot)
                 if request.purge
                 else (version, snapshot)
             )
@@ -289,7 +294,10 @@ class TableMutations:
         request_details = {"table": name, **arguments}
 
         async def create_successor(current: CatalogVersion) -> CatalogVersion:
-            base = await self._read_table(current, name)
+            if arguments.get("purge") and await self._is_absent_but_known(current, name):
+                base = Snapshot(TableInfo(name, (), "", 0, 0, 0.0, ""), ())
+            else:
+                base = await self._read_table(current, name)
             check_successor = partial(
                 check_expected_snapshot, self._catalog, current, name, expected_snapshot_id
             )
@@ -305,20 +313,27 @@ class TableMutations:
                 "previous_snapshot_id": base.table.snapshot_id,
                 "snapshot_id": snapshot.table.snapshot_id,
             }
-            return replace(
-                version,
-                snapshot_ids={**current.snapshot_ids, name: snapshot.table.snapshot_id},
-                event=EventRecord(kind, user.name, details),
-            )
+            snapshot_ids = dict(current.snapshot_ids)
+            if name in snapshot_ids:
+                snapshot_ids[name] = snapshot.table.snapshot_id
+            event = EventRecord(kind, user.name, details)
+            return replace(version, snapshot_ids=snapshot_ids, event=event)
 
         recorded = await self._catalog.commit_change(
             change_id, create_successor, outcome, expected_snapshot_id=expected_snapshot_id
         )
         if not request_details.items() <= recorded.items():
             raise ConflictError(f"request_id was used for another change of {recorded['table']!r}")
-        snapshot_ids = (recorded["previous_snapshot_id"], recorded["snapshot_id"])
-        base, snapshot = await self._catalog.read_snapshots(snapshot_ids)
+        snapshot = await self._catalog.read_snapshot(recorded["snapshot_id"])
+        base_id = recorded["previous_snapshot_id"]  # Empty if the table did not exist
+        base = await self._catalog.read_snapshot(base_id) if base_id else snapshot
         return base, snapshot, recorded["catalog_version"]
+
+    async def _is_absent_but_known(self, version: CatalogVersion, name: str) -> bool:
+        """Return whether the table `name` was dropped, or its first load has not committed."""
+        return name not in version.snapshot_ids and await is_table_name_known(
+            self._catalog, self._parts, self._retention, name
+        )
 
     async def _read_table(self, version: CatalogVersion, name: str) -> Snapshot:
         snapshot_id = version.snapshot_ids.get(normalize_table_name(name))

@@ -60,18 +60,6 @@ def describe_part(path: str) -> PartDescription:
     )
 
 
-def read_column_names(path: str) -> frozenset[str]:
-    """Return the column names of the file at `path` in lower case, or none if it is unreadable."""
-    with open_cursor() as cursor:
-        try:
-            rows = cursor.execute(f"DESCRIBE FROM {_READ_PART}", {"paths": [path]}).fetchall()
-        except duckdb.OutOfMemoryException as error:
-            raise UnavailableError("not enough memory to read the part's columns") from error
-        except duckdb.Error:
-            return frozenset()
-    return frozenset(name.lower() for name, *_ in rows)
-
-
 def merge_parts(parts: tuple[PartFile, ...], columns: tuple[Column, ...], output_path: str) -> str:
     """Write the rows of `parts`, in order, to one Parquet file. Columns are matched by name."""
     with mount_parts(parts), open_cursor() as cursor:

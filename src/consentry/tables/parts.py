@@ -41,8 +41,12 @@ _READ_BATCH_SIZE = 500
 _UPKEEP_TASKS_MAX = 3
 
 
-def get_column_names(columns: Sequence[Column]) -> frozenset[str]:
-    return frozenset(column.name.lower() for column in columns)
+def is_purged(version: CatalogVersion, upload: Upload) -> bool:
+    """Return whether `upload` may have rows that a purge up to `version` has deleted."""
+    return any(
+        upload.catalog_version < purge.catalog_version and upload.table in (None, purge.table)
+        for purge in version.purges
+    )
 
 
 class PartStore:
@@ -61,7 +65,9 @@ class PartStore:
         self._catalog = catalog
         self._upkeep_slots = asyncio.Semaphore(_UPKEEP_TASKS_MAX)
 
-    async def receive(self, chunks: AsyncIterable[bytes], outcome: RequestOutcome) -> Upload:
+    async def receive(
+        self, chunks: AsyncIterable[bytes], table: str | None, outcome: RequestOutcome
+    ) -> Upload:
         hasher = blake3()
 
         async def hash_chunks() -> AsyncIterator[bytes]:
@@ -78,10 +84,10 @@ class PartStore:
 
         # All copies of the request have the version of the first, so a purge covers a late one too.
         catalog_version = await outcome.decide_checks(read_version, int)
-        return await self._create(write_file, catalog_version, StaleRequestError)
+        return await self._create(write_file, table, catalog_version, StaleRequestError)
 
     async def merge(
-        self, parts: Sequence[Part], columns: tuple[Column, ...], catalog_version: int
+        self, parts: Sequence[Part], columns: tuple[Column, ...], table: str, catalog_version: int
     ) -> Upload:
         files = await self._blobs.get_part_files([part.blob for part in parts])
 
@@ -90,7 +96,7 @@ class PartStore:
             with self._blobs.repair_on_corruption(files):
                 return await self._engine.run_task(f"{_TASK_MODULE}:merge_parts", arguments, str)
 
-        return await self._create(write_file, catalog_version)
+        return await self._create(write_file, table, catalog_version)
 
     async def scan(
         self,
@@ -106,7 +112,12 @@ class PartStore:
                 return await self._engine.run_task(function, (files, *arguments), result_type)
 
     async def rewrite(
-        self, function: str, part: Part, arguments: tuple[object, ...], catalog_version: int
+        self,
+        function: str,
+        part: Part,
+        arguments: tuple[object, ...],
+        table: str,
+        catalog_version: int,
     ) -> tuple[Upload, list[int]]:
         """Create a part with the task `function(file, *arguments, output_path)`.
 
@@ -125,18 +136,7 @@ class PartStore:
             return checksum
 
         async with self._upkeep_slots:
-            return await self._create(write_file, catalog_version), results[0]
-
-    async def is_purged(self, version: CatalogVersion, upload: Upload) -> bool:
-        """Return whether `upload` may have rows that a purge up to `version` has deleted."""
-        names = get_column_names(upload.columns)
-        for reference in version.purges:
-            if upload.catalog_version < reference.catalog_version:
-                snapshot = await self._catalog.find_snapshot(reference.snapshot_id)
-                purge = snapshot.purge if snapshot else None
-                if purge is not None and any(names <= item for item in purge.column_sets):
-                    return True
-        return False
+            return await self._create(write_file, table, catalog_version), results[0]
 
     async def list_uploads(self) -> list[Upload]:
         """Return every undeleted part."""
@@ -184,6 +184,7 @@ class PartStore:
     async def _create(
         self,
         write_file: Callable[[str], Awaitable[str]],
+        table: str | None,
         catalog_version: int,
         purge_error_type: type[UnavailableError | StaleRequestError] = UnavailableError,
     ) -> Upload:
@@ -201,7 +202,7 @@ class PartStore:
                 f"{_TASK_MODULE}:describe_part", (path,), PartDescription
             )
             part, now = Part(blob, description.row_count), self._environment.get_time()
-            upload = Upload(part, description.columns, now, catalog_version)
+            upload = Upload(part, description.columns, now, catalog_version, table)
             await self._commit_upload(upload, purge_error_type)
         except BaseException:
             await asyncio.shield(self._blobs.discard(blob_id))  # This needs no majority.
@@ -217,7 +218,7 @@ class PartStore:
         await self._ledger.append([Record(key, encode(upload), upload.uploaded_at, PART_GROUP)])
         try:
             # A purge lists the parts after its commit, so it finds this one, or is found here.
-            if await self.is_purged(await self._catalog.read_current(), upload):
+            if is_purged(await self._catalog.read_current(), upload):
                 raise purge_error_type("a purge has covered the part while it was being written")
             await self._blobs.commit(upload.part.blob)
         except (UnavailableError, StaleRequestError):

@@ -1,4 +1,4 @@
-"""What a purge covers: the table's earlier snapshots, and every other part with its columns.
+"""What a purge covers: the table's earlier snapshots, and each upload for it or for any table.
 
 Unused uploads count too, since failed, repeated and hedged changes leave them behind. The purge's
 catalog version keeps later loads from adding a covered part, so any node can delete those later.
@@ -7,14 +7,13 @@ catalog version keeps later loads from adding a covered part, so any node can de
 import asyncio
 from collections import defaultdict
 from dataclasses import dataclass
-from itertools import pairwise
 
 from msgspec.structs import replace
 
 from consentry.contracts.validation import DURATION_SECONDS_MAX
 from consentry.runtime.tasks import gather_or_cancel
 from consentry.tables.catalog import VersionedCatalog
-from consentry.tables.parts import PartStore, get_column_names
+from consentry.tables.parts import PartStore, is_purged
 from consentry.tables.records import CatalogVersion, Part, Purge, PurgeReference, Snapshot
 from consentry.tables.retention import SNAPSHOT_RETENTION_HOURS, PartRetention
 
@@ -30,83 +29,40 @@ class PurgedHistory:
 
 
 async def record_purge(
-    catalog: VersionedCatalog,
-    parts: PartStore,
-    retention: PartRetention,
-    current: CatalogVersion,
-    snapshot: Snapshot,
+    catalog: VersionedCatalog, retention: PartRetention, current: CatalogVersion, snapshot: Snapshot
 ) -> tuple[CatalogVersion, Snapshot]:
     """Return `current` and `snapshot`, which is about to succeed it, as those of a purge."""
-    name, now = snapshot.table.name, snapshot.table.loaded_at
-    column_sets, previous_id = {get_column_names(snapshot.table.columns)}, None
-    first_number = min(
-        current.retained_version_min, await retention.find_version_number(current, _HISTORY_HOURS)
+    table, version_min = snapshot.table, await retention.find_upload_version_min(current)
+    purges = (
+        *(item for item in current.purges if item.catalog_version > version_min),
+        PurgeReference(current.number + 1, table.snapshot_id, table.loaded_at, table.name),
     )
-    first_number = (await catalog.read_surviving_version(first_number)).number
-    versions = [item async for item in catalog.iter_versions(first_number, current.number)]
-    for version in versions:
-        snapshot_id = version.snapshot_ids.get(name)
-        is_append = previous_id and version.event and version.event.details.get("mode") == "append"
-        if snapshot_id and snapshot_id != previous_id and not is_append:
-            if (earlier := await catalog.find_snapshot(snapshot_id)) is None:
-                previous_id = None  # The next append has its columns.
-                continue
-            column_sets.add(get_column_names(earlier.table.columns))
-        previous_id = snapshot_id
-    column_sets |= await _find_lost_column_sets(
-        catalog, parts, [CatalogVersion(first_number), *versions], name
-    )
-    version_min = await retention.find_upload_version_min(current)
-    reference = PurgeReference(current.number + 1, snapshot.table.snapshot_id, now)
-    earlier_purges = (item for item in current.purges if item.catalog_version > version_min)
-    successor = replace(
-        current, purges=(*earlier_purges, reference), upload_version_min=version_min
-    )
-    return successor, replace(
-        snapshot,
-        purge=Purge(column_sets=tuple(sorted(column_sets, key=sorted)), first_version=first_number),
-    )
+    purge = Purge(first_version=await _find_first_version(catalog, retention, current))
+    successor = replace(current, purges=purges, upload_version_min=version_min)
+    return successor, replace(snapshot, purge=purge)
 
 
-async def _find_lost_column_sets(
-    catalog: VersionedCatalog, parts: PartStore, versions: list[CatalogVersion], name: str
-) -> set[frozenset[str]]:
-    """Return the columns of the parts that only lost snapshots of the table `name` may have had.
+async def is_table_name_known(
+    catalog: VersionedCatalog, parts: PartStore, retention: PartRetention, name: str
+) -> bool:
+    """Return whether a node or an escrow may hold rows of a table `name`, even if none exists."""
+    current = await catalog.read_current()
+    # A member without tables has no other purge that would delete the uploads without a name.
+    names = (name,) if current.snapshot_ids else (name, None)
+    if any(upload.table in names for upload in await parts.list_uploads()):
+        return True
+    first_number = await _find_first_version(catalog, retention, current)
+    async for version in catalog.iter_versions(first_number, current.number):
+        if name in version.snapshot_ids:
+            return True
+    return False
 
-    Those parts precede the loss, and no surviving snapshot has them. One that has the columns of
-    another table with a lost snapshot counts as that table's.
-    """
-    numbers = sorted({version.number for version in versions})
-    # A lost catalog version may have changed any table.
-    gap_end = max((end - 1 for start, end in pairwise(numbers) if end > start + 1), default=0)
-    lost_versions: defaultdict[str, int] = defaultdict(lambda: gap_end)  # The last, by table name
-    first_versions: dict[tuple[str, str], int] = {}
-    for version in versions:
-        for item in version.snapshot_ids.items():
-            first_versions.setdefault(item, version.number)
-    used_parts: set[Part] = set()
-    table_columns: set[tuple[str, frozenset[str]]] = set()
 
-    async def find_snapshots(is_own: bool) -> None:
-        for (table_name, snapshot_id), number in first_versions.items():
-            if (table_name == name) == is_own:
-                await asyncio.sleep(0)  # Local reads do not yield to the event loop
-                snapshot = await catalog.find_snapshot(snapshot_id)
-                if snapshot is None or not snapshot.table.columns:
-                    lost_versions[table_name] = max(lost_versions[table_name], number)
-                else:
-                    used_parts.update(snapshot.parts)
-                    table_columns.add((table_name, get_column_names(snapshot.table.columns)))
-
-    await find_snapshots(is_own=True)
-    if not lost_versions[name]:
-        return set()
-    await find_snapshots(is_own=False)
-    return {
-        get_column_names(upload.columns)
-        for upload in await parts.list_uploads()
-        if upload.catalog_version < lost_versions[name] and upload.part not in used_parts
-    } - {columns for other, columns in table_columns if other != name and lost_versions[other]}
+async def _find_first_version(
+    catalog: VersionedCatalog, retention: PartRetention, current: CatalogVersion
+) -> int:
+    number = await retention.find_version_number(current, _HISTORY_HOURS)
+    return (await catalog.read_surviving_version(min(number, current.retained_version_min))).number
 
 
 async def delete_history(
@@ -120,7 +76,7 @@ async def delete_history(
         async for item in catalog.iter_versions(snapshot.purge.first_version, version.number)
         for table_name, snapshot_id in item.snapshot_ids.items()
     }
-    del table_names[snapshot.table.snapshot_id]
+    table_names.pop(snapshot.table.snapshot_id, None)  # Absent if the table does not exist
     affected_ids = []
     parts_by_table: defaultdict[str, set[Part]] = defaultdict(set)  # Since each one's last purge
     for snapshot_id, table_name in table_names.items():
@@ -141,10 +97,17 @@ async def delete_history(
             affected_ids.append(snapshot_id)
     own_parts = parts_by_table.pop(name, set())
     kept_parts.update(*parts_by_table.values())
+    # Release 0.5.0 let a later load add an upload whose columns the purged table had never had.
+    if any(item.table is None for item in version.purges):
+        last_number = (await catalog.read_current()).number
+        async for item in catalog.iter_versions(version.number + 1, last_number):
+            for snapshot_id in item.snapshot_ids.values():
+                if later := await catalog.find_snapshot(snapshot_id):
+                    kept_parts.update(later.parts)
     covered = [
         upload.part
         for upload in await parts.list_uploads()
-        if upload.part not in kept_parts and await parts.is_purged(version, upload)
+        if upload.part not in kept_parts and is_purged(version, upload)
     ]
     covered += await parts.select_undeleted(list(own_parts - kept_parts - set(covered)))
     covered += snapshot.purge.parts

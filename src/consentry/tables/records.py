@@ -64,6 +64,7 @@ class Upload(StoredValue, frozen=True):
     columns: tuple[Column, ...]
     uploaded_at: float
     catalog_version: int = 0  # Its rows were read or received under this version, or a later one
+    table: str | None = None  # The only table that may load it. None allows any
 
 
 class LoadSpan(Struct, frozen=True, array_like=True):
@@ -77,7 +78,6 @@ class Purge(Struct, frozen=True):
     # Releases up to 0.4.0 listed what to delete. `tables.purging` derives it from the history.
     parts: tuple[Part, ...] = ()
     snapshot_ids: tuple[str, ...] = ()
-    column_sets: tuple[frozenset[str], ...] = ()  # The names that the table has had, in lower case
     first_version: int = 0  # No node or escrow has rows that only lower catalog versions had
 
 
@@ -85,6 +85,7 @@ class PurgeReference(Struct, frozen=True, array_like=True):
     catalog_version: int
     snapshot_id: str
     time: float
+    table: str | None = None  # None up to release 0.5.0, whose uploads name no table either
 
 
 class Tick(StoredValue, frozen=True):

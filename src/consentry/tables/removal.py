@@ -68,6 +68,7 @@ class RowRemover:
                 f"{_TASK_MODULE}:remove_matches",
                 part,
                 (columns, condition, member_time, lengths),
+                snapshot.table.name,
                 self._catalog_version,
             )
             return _PartOutcome(counts, upload)
@@ -90,7 +91,11 @@ class RowRemover:
                 start = sum(item.row_count for item in segments[: counts.index(count)])
                 arguments = (snapshot.table.columns, (start, count, part.row_count - start - count))
                 upload, _ = await self._parts.rewrite(
-                    f"{_TASK_MODULE}:remove_range", part, arguments, self._catalog_version
+                    f"{_TASK_MODULE}:remove_range",
+                    part,
+                    arguments,
+                    snapshot.table.name,
+                    self._catalog_version,
                 )
             self._outcomes[part, segments] = _PartOutcome(counts if count else (), upload)
         removal = self._combine_outcomes(snapshot)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from consentry.model.errors import ConflictError
 from consentry.runtime.environment import Environment
 from consentry.tables.catalog import VersionedCatalog
-from consentry.tables.parts import PartStore
+from consentry.tables.parts import PartStore, is_purged
 from consentry.tables.records import CatalogVersion, Upload
 from consentry.tables.ticks import Ticks
 
@@ -50,7 +50,7 @@ class PartRetention:
             if (
                 upload.catalog_version < version_min
                 or upload.part not in undeleted_parts
-                or await self._parts.is_purged(current, upload)
+                or is_purged(current, upload)
             ):
                 raise ConflictError(
                     f"part {upload.part.blob.blob_id} has expired, or was written before a purge. "

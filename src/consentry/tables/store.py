@@ -101,11 +101,16 @@ class TableStore:
         return self._blobs.repair_on_corruption(parts)
 
     async def upload_part(
-        self, user: User, chunks: AsyncIterable[bytes], outcome: RequestOutcome = UNRECORDED
+        self,
+        user: User,
+        chunks: AsyncIterable[bytes],
+        outcome: RequestOutcome = UNRECORDED,
+        table: str | None = None,
     ) -> UploadedPart:
         """Validate a Parquet file, and return once a majority of nodes has synced it."""
         user.require_role("admin")
-        part = (await self._parts.receive(chunks, outcome)).part
+        name = None if table is None else normalize_table_name(table)
+        part = (await self._parts.receive(chunks, name, outcome)).part
         return UploadedPart(part.blob.blob_id, part.row_count)
 
     async def discard_part(self, part_id: str) -> None:
@@ -122,6 +127,12 @@ class TableStore:
         if len(set(request.part_ids)) < len(request.part_ids):
             raise InvalidRequestError("part_ids names a part more than once")
         uploads = await self._parts.read_uploads(request.part_ids)
+        for upload in uploads:
+            if upload.table not in (None, name):
+                raise InvalidRequestError(
+                    f"part_id={upload.part.blob.blob_id!r} was uploaded for table "
+                    f"{upload.table!r}, not {name!r}"
+                )
         checksums = [upload.part.blob.checksum for upload in uploads]
         details = {
             "table": name,
@@ -217,7 +228,7 @@ class TableStore:
         parts = [*base.parts, *parts] if base else parts
         if (start_index := find_merge_start(parts)) is not None:
             with suppress(PartTooWideError):  # A merge is optional.
-                merged = await self._parts.merge(parts[start_index:], columns, current.number)
+                merged = await self._parts.merge(parts[start_index:], columns, name, current.number)
                 # DuckDB writes a few types differently from how it reads them. These stay apart.
                 if _get_types(merged.columns) == _get_types(columns):
                     parts[start_index:] = [merged.part]

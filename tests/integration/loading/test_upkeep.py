@@ -58,13 +58,30 @@ def test_copy_of_an_upload_that_arrives_after_a_purge_is_refused(alliance, monke
     admin.delete_rows("late", "late_id = 7", purge=True)
     pq.write_table(rows, buffer := io.BytesIO())
     headers = get_headers(admin.profile) | uploads[0]
-    response = send_request(admin.profile, "POST", "/v1/table-parts", buffer.getvalue(), headers)
+    response = send_request(
+        admin.profile, "POST", "/v1/table-parts?table=late", buffer.getvalue(), headers
+    )
     assert response.status == 409
 
     # The client's own upload gets that refusal if a purge overtakes it, and is then repeated.
     request_ids = iter(uploads[0].values())
     monkeypatch.setattr(methods, "token_hex", lambda size: next(request_ids, token_hex(size)))
     assert admin.load_table("late", rows).row_count == 3
+
+
+def test_purge_deletes_the_upload_of_a_failed_first_load(alliance):
+    def fail_after_upload(progress):
+        if progress.stage == "uploading":
+            raise InterruptedError
+
+    admin, rows = alliance.connect("bank_01", "admin"), pa.table({"id": [1, 7]})
+    with pytest.raises(InterruptedError):
+        admin.load_table("unfinished", rows, on_progress=fail_after_upload)
+    result = run_command(
+        alliance, "delete-rows", "unfinished", "--where=id = 7", "--purge", "--yes"
+    )
+    assert "Purged 1 old parts" in result.stdout, result.stderr
+    assert admin.load_table("unfinished", rows).row_count == 2
 
 
 def test_added_column_can_be_filtered_in_old_and_new_parts(alliance):

@@ -159,7 +159,7 @@ def test_purge_finds_the_part_of_a_lost_replacement_and_keeps_other_tables(
         replacement_id, _, _ = await load_table({"number": [8]}, "cards")
         lost_id, version_key, lost_files = await load_table({"customer": [1]})
         _, _, purged_files = await load_table({"id": [1]})
-        await machine.upload({"later": [1]})
+        await machine.upload({"later": [1]}, "later")
         keys = [SNAPSHOT_PREFIX + lost_id, SNAPSHOT_PREFIX + foreign_id]
         await lose_records(machine, keys + [replaced_key, version_key] * is_version_lost)
         expected = set(machine.list_files()) - lost_files - purged_files

@@ -1,13 +1,14 @@
 """Neither a failed upload nor a part of two tables keeps purged rows on a disk."""
 
 import asyncio
-from contextlib import suppress
+from unittest import mock
 
 import pytest
 
 from consentry.contracts.table_rules import DeletionRequest, LoadRequest
-from consentry.model.errors import NotFoundError, UnavailableError
-from consentry.tables.records import PART_PREFIX
+from consentry.model.errors import InvalidRequestError, NotFoundError, UnavailableError
+from consentry.tables import purging, retention
+from consentry.tables.records import PART_PREFIX, PurgeReference
 from tests.simulation.tables.test_late_changes import ADMIN, NAME
 
 
@@ -60,18 +61,66 @@ def test_part_of_two_tables_is_deleted_once_both_are_purged(simulate):
     simulate(run_scenario, node_count=1)
 
 
-NEEDS_TABLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a purge needs a table")
-
-
-@pytest.mark.parametrize("has_later_load", [True, pytest.param(False, marks=NEEDS_TABLE)])
-def test_purge_deletes_the_parts_of_a_failed_first_load(simulate, has_later_load):
+@pytest.mark.parametrize("has_later_load", [True, False])
+@pytest.mark.parametrize("name", [NAME, None])
+def test_purge_deletes_the_parts_of_a_failed_first_load(simulate, name, has_later_load):
     async def run_scenario(machines):
         (machine,) = machines
-        await machine.upload({"id": [1]})
+        await machine.upload({"id": [1]}, name)
         if has_later_load:
             await machine.load({"id": [2]})
-        with suppress(NotFoundError):
-            await purge_all_rows(machine, NAME)
+        await purge_all_rows(machine, NAME)
         assert not machine.list_files()
+        assert (NAME in await machine.tables.list_tables()) == has_later_load
+        assert (await machine.load({"id": [3]})).row_count == 1
+
+    simulate(run_scenario, node_count=1)
+
+
+def test_purge_of_a_dropped_table_covers_its_snapshots(simulate):
+    async def run_scenario(machines):
+        (machine,), request = machines, DeletionRequest("id = 1", purge=True)
+        upkeep, table = machine.tables.upkeep, await machine.load({"id": [1, 2]})
+        await machine.tables.drop_table(ADMIN, NAME, table.snapshot_id)
+        with pytest.raises(NotFoundError):
+            await upkeep.delete_rows(ADMIN, "misspelled", request)
+        with pytest.raises(NotFoundError):
+            await upkeep.delete_rows(ADMIN, NAME, DeletionRequest("id = 1"))
+        _, catalog_version = await upkeep.delete_rows(ADMIN, NAME, request)
+        _, history = await upkeep.delete_purged_parts(catalog_version)
+        assert history.snapshot_ids == (table.snapshot_id,)
+        assert not machine.list_files()
+
+    simulate(run_scenario, node_count=1)
+
+
+def test_upload_for_another_table_survives_a_purge_and_loads_only_there(simulate):
+    async def run_scenario(machines):
+        (machine,) = machines
+        await machine.load({"id": [1]})
+        request = LoadRequest((await machine.upload({"id": [1]}, "Other"),))
+        await purge_all_rows(machine, NAME)
+        with pytest.raises(InvalidRequestError, match="was uploaded for table 'other'"):
+            await machine.tables.load_table(ADMIN, NAME, request)
+        assert (await machine.tables.load_table(ADMIN, "other", request)).row_count == 1
+
+    simulate(run_scenario, node_count=1)
+
+
+def test_resumed_purge_of_an_earlier_release_keeps_an_upload_that_was_loaded_since(simulate):
+    async def run_scenario(machines):
+        (machine,) = machines
+        await machine.load({"other": [1]}, name="purged")
+        request = LoadRequest((await machine.upload({"id": [1]}),))
+        with (  # Release 0.5.0 recorded no table, and compared the columns.
+            mock.patch.object(purging, "PurgeReference", lambda *a: PurgeReference(*a[:3])),
+            mock.patch.object(retention, "is_purged", return_value=False),
+        ):
+            deletion = DeletionRequest("true", purge=True)
+            _, catalog_version = await machine.tables.upkeep.delete_rows(ADMIN, "purged", deletion)
+            await machine.tables.load_table(ADMIN, NAME, request)
+        await machine.tables.upkeep.delete_purged_parts(catalog_version)
+        assert len(machine.list_files()) == 1
+        assert await machine.read_values() == [1]
 
     simulate(run_scenario, node_count=1)

@@ -77,10 +77,13 @@ def test_upload_that_is_validated_during_a_purge_is_removed(simulate):
     simulate(run_scenario, node_count=3)
 
 
-def test_purge_leaves_an_upload_with_other_columns_usable(simulate):
+def test_purge_leaves_an_upload_for_another_table_usable(simulate):
     async def run_scenario(machines):
         [machine] = machines
-        other_id, covered_id = await machine.upload({"name": ["a"]}), await machine.upload(ROWS)
+        other_id, covered_id = (
+            await machine.upload({"name": ["a"]}, "names"),
+            await machine.upload(ROWS),
+        )
         await machine.load(ROWS)
         await purge_row(machine)
         with pytest.raises(ConflictError, match="before a purge"):

@@ -124,7 +124,7 @@ def test_purge_under_a_clock_that_is_ahead_covers_uploads_with_earlier_columns(s
     async def run_scenario(machines):
         (machine,) = machines
         await machine.load({"id": [1]})
-        unrelated_id = await machine.upload({"other": [1]})
+        unrelated_id = await machine.upload({"other": [1]}, "other")
         expected_files = machine.list_files()
         await machine.load({"id": [2]}, name="purged")
         await machine.upload({"id": [2]})
@@ -183,12 +183,12 @@ def test_replacement_under_a_clock_that_is_behind_keeps_the_replaced_parts(simul
     simulate(run_scenario, node_count=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be another table's upload")
-def test_purge_covers_an_unused_upload_with_a_further_column(simulate):
+@pytest.mark.parametrize("name", [NAME, None])
+def test_purge_covers_an_unused_upload_with_a_further_column(simulate, name):
     async def run_scenario(machines):
         (machine,) = machines
         await machine.load({"id": [1]})
-        await machine.upload({"id": [1], "further": [2]})
+        await machine.upload({"id": [1], "further": [2]}, name)
         await purge_table(machine, NAME)
         assert not await machine.tables._parts.list_uploads()
 

@@ -57,13 +57,14 @@ class StorageMachine(Machine):
         await self.blobs.commit(blob, expires_at)
         return blob
 
-    async def upload(self, table):
+    async def upload(self, table, name=None):
         buffer = io.BytesIO()
         pq.write_table(pa.table(table), buffer)
-        return (await self.tables.upload_part(ADMIN, iter_chunks(buffer.getvalue()))).part_id
+        chunks = iter_chunks(buffer.getvalue())
+        return (await self.tables.upload_part(ADMIN, chunks, table=name)).part_id
 
     async def load(self, table, mode="append", name="transfers", idempotency_key=None):
-        request = LoadRequest((await self.upload(table),), mode, idempotency_key)
+        request = LoadRequest((await self.upload(table, name),), mode, idempotency_key)
         return await self.tables.load_table(ADMIN, name, request)
 
     async def read_values(self, snapshot_id=None, column="id"):

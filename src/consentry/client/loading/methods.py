@@ -104,7 +104,7 @@ class TableMethods(ClientBase):
             yield from iter_parts(data, mapping, csv or CsvOptions(), table, report_progress)
 
         try:
-            part_ids = await self._upload_parts(iter_encoded_parts(), report_progress)
+            part_ids = await self._upload_parts(name, iter_encoded_parts(), report_progress)
         finally:
             has_ended.set()
         path = f"/v1/tables/{name}/loads"
@@ -162,7 +162,8 @@ class TableMethods(ClientBase):
 
         Runs that have pinned the table keep the rows, whose files remain for up to 34 days. With
         `purge`, those files and the saved steps that hold the rows are deleted at once, such runs
-        are refused, and the outcome lists the stored results that may hold the rows.
+        are refused, and the outcome lists the stored results that may hold the rows. A purge also
+        accepts the name of a dropped table or of a failed first load, and deletes all its files.
         """
         return await self._change_table(
             name,
@@ -173,6 +174,7 @@ class TableMethods(ClientBase):
                 body=DeletionRequest(where, purge, expected_snapshot_id=snapshot_id),
                 timeout_seconds=timeout_seconds,
             ),
+            may_be_unlisted=purge,
         )
 
     async def drop_table(self, name: str) -> None:
@@ -212,7 +214,7 @@ class TableMethods(ClientBase):
         return next((table for table in await self.list_tables() if table.name == name), None)
 
     async def _upload_parts(
-        self, parts: Generator["EncodedPart"], report_progress: ProgressCallback
+        self, name: str, parts: Generator["EncodedPart"], report_progress: ProgressCallback
     ) -> tuple[str, ...]:
         """Encode `parts` in a thread while earlier ones upload, and return their ids in order."""
         lock = threading.Lock()
@@ -233,7 +235,7 @@ class TableMethods(ClientBase):
                 part = await run_in_thread(read_part)
                 if part is not None:
                     source_row_count = part.source_row_count
-                    uploads.append(asyncio.create_task(self._upload_part(part.data)))
+                    uploads.append(asyncio.create_task(self._upload_part(name, part.data)))
                 while uploads and (
                     part is None or uploads[0].done() or len(uploads) >= UPLOADS_IN_FLIGHT_MAX
                 ):
@@ -255,19 +257,20 @@ class TableMethods(ClientBase):
             )
         return tuple(part_ids)
 
-    async def _upload_part(self, data: bytes) -> UploadedPart:
+    async def _upload_part(self, name: str, data: bytes) -> UploadedPart:
         for _ in range(STALE_RETRY_COUNT_MAX):
             with suppress(StaleRequestError):  # A purge has overtaken the request.
-                return await self._send_part(data)
-        return await self._send_part(data)
+                return await self._send_part(name, data)
+        return await self._send_part(name, data)
 
-    async def _send_part(self, data: bytes) -> UploadedPart:
+    async def _send_part(self, name: str, data: bytes) -> UploadedPart:
         headers = {REQUEST_ID_HEADER: token_hex(16)}
         return await self._session.run(
             lambda endpoint: endpoint.request(
                 "POST",
                 "/v1/table-parts",
                 UploadedPart,
+                query={"table": name},
                 content=aiohttp.BytesIOPayload(io.BytesIO(data), content_type=PARQUET_MEDIA_TYPE),
                 headers=headers,
             ),

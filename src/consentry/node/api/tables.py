@@ -35,10 +35,15 @@ async def list_tables(call: Call) -> list[TableInfo]:
 
 
 @router.route("POST", "/v1/table-parts", roles=("admin",), request_media_type=PARQUET_MEDIA_TYPE)
-async def upload_part(call: Call) -> UploadedPart:
-    """Upload one Parquet file of at most 256 MiB. It is invisible until a load names it."""
+async def upload_part(call: Call, table: Name | None = None) -> UploadedPart:
+    """Upload one Parquet file of at most 256 MiB. It is invisible until a load names it.
+
+    Only `table` can load it. Without `table`, any table can, and until then any purge deletes it.
+    """
     _check_part_size(call.request.content_length or 0)
-    part = await call.context.tables.upload_part(call.user, _iter_body(call.request), call.outcome)
+    part = await call.context.tables.upload_part(
+        call.user, _iter_body(call.request), call.outcome, table
+    )
     if call.request.transport is None:  # The client has continued at another node.
         await call.context.tables.discard_part(part.part_id)
     return part
