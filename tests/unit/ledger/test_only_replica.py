@@ -2,7 +2,7 @@
 
 import asyncio
 import sqlite3
-from contextlib import closing, suppress
+from contextlib import closing
 
 import pytest
 
@@ -13,7 +13,7 @@ from consentry.ledger.storage.locators import compute_locator, decode_locator
 from consentry.ledger.storage.redo_log import BLOCK_BYTES, RedoLog, encode_frame
 from consentry.ledger.storage.schema import Table
 from consentry.ledger.storage.store import Store
-from consentry.model.errors import UnavailableError
+from consentry.model.errors import ConsentryError, UnavailableError
 from tests.unit.ledger.test_corruption import flip_bit, list_offsets
 from tests.unit.ledger.test_database import copy_files, list_keys, store_record
 
@@ -187,28 +187,29 @@ def test_key_with_invalid_utf8_is_restored_from_its_locator(path, key):
     assert [entry.key for entry in run_with_store(path, list_entries)] == [key]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a query compares only two copies")
-def test_running_replica_detects_identical_damage_to_both_copies_of_an_index(path):
+def test_identical_damage_to_both_copies_of_an_index_is_detected_only_at_the_next_start(path):
     async def verify_listing(store):
         statement = "SELECT rootpage FROM sqlite_schema WHERE name GLOB '*records_by_topic'"
         for (page,) in store.commits.read(statement):
             flip_bit(path, (page - 1) * 4096 + CELL_COUNT_OFFSET)
         store.commits.read("PRAGMA shrink_memory")
-        with suppress(UnavailableError):
-            assert len(QUERIES["topic"](store.index)) == len(RECORDS)
+        assert len(QUERIES["topic"](store.index)) == 1  # The cell count was 5.
 
     run_with_store(path, write_records)
     run_with_store(path, verify_listing)
+    with pytest.raises(ConsentryError, match="the ledger is corrupt"):
+        run_with_store(path, list_keys)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals an interrupted write")
-def test_damage_to_both_copies_of_the_last_frame_is_detected(path, tmp_path):
+def test_damage_to_both_copies_of_the_last_frame_counts_as_an_interrupted_write(path, tmp_path):
     async def write_frame(store):
+        await store_record(store, "earlier", b"intact")
         await store_record(store, "a", b"acknowledged")
         return copy_files(path, tmp_path / "crashed")
 
     async def verify_state(store):
-        assert await list_keys(store) == ["a"] or not store.is_initialized
+        assert await list_keys(store) == ["earlier"]
+        assert store.is_initialized
 
     copy_path = run_with_store(path, write_frame)
     log_path = copy_path.with_name("ledger.db-redo0")
