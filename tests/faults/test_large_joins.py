@@ -58,10 +58,14 @@ def test_large_join_is_spread_over_the_nodes_of_the_escrow(users, template):
     assert len(list_bucket_receivers(users, proposal)) > 1
 
 
-@pytest.mark.parametrize("condition", ["false_row_limit", "false_group_size"])
-def test_conditions_apply_to_the_merged_result(users, condition):
-    proposal = submit_analysis(users, "wires_outer", condition=condition)
+@pytest.mark.parametrize(
+    ("template", "condition"),
+    [("wires_outer", "false_row_limit"), ("wires_safe_form", "false_group_size")],
+)
+def test_conditions_apply_to_the_merged_result(users, template, condition):
+    proposal = submit_analysis(users, template, condition=condition)
     assert_refused(users, proposal, "postcondition_failed")
+    assert list_bucket_receivers(users, proposal)
 
 
 @pytest.mark.parametrize("fault", ["stop_nodes", "pause_nodes", "isolate_nodes"])

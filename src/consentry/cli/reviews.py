@@ -56,10 +56,15 @@ def show(contract_id: str) -> None:
 @click.option("--min-group-size", type=click.IntRange(min=1), help="Refuse smaller groups.")
 @click.option("--pre", multiple=True, metavar="CEL", help="Add a precondition.")
 @click.option("--post", multiple=True, metavar="SQL", help="Add a postcondition.")
-def approve(contract_ids: tuple[str, ...], **conditions: Any) -> None:
+@click.option(
+    "--waive-group-size",
+    is_flag=True,
+    help="Run a query that is not in a safe form without this member's min_group_size.",
+)
+def approve(contract_ids: tuple[str, ...], waive_group_size: bool, **conditions: Any) -> None:
     """Approve each CONTRACT_ID, optionally with additional conditions. Stops at an error."""
-    client = connect()
-    _decide_each(contract_ids, lambda contract_id: client.approve(contract_id, conditions))
+    decide = partial(connect().approve, conditions=conditions, waive_group_size=waive_group_size)
+    _decide_each(contract_ids, decide)
 
 
 @click.command(cls=Command)
@@ -88,6 +93,7 @@ def _print_list(infos: Sequence["ContractInfo"], limit: int) -> None:
 
 
 def _print_header(info: "ContractInfo") -> None:
+    waiver = info.group_size_waiver
     print_fields(
         {
             "Contract": info.contract_id,
@@ -101,6 +107,8 @@ def _print_header(info: "ContractInfo") -> None:
             "Decided by": ", ".join(info.decided_by),
             "Revoked by": info.revoked_by,
             "Note": info.message,
+            "Needs waiver" if info.state == "pending" else "Waived": waiver
+            and f"min_group_size={waiver.min_group_size}",
         }
     )
 

@@ -87,14 +87,25 @@ class ConsentMethods(ClientBase):
         )
 
     async def approve(
-        self, contract_id: str, conditions: Conditions | Mapping[str, Any] | None = None
+        self,
+        contract_id: str,
+        conditions: Conditions | Mapping[str, Any] | None = None,
+        *,
+        waive_group_size: bool = False,
     ) -> ContractInfo:
-        """Approve a contract. `conditions` are added to its own, and the strictest apply."""
+        """Approve a contract. `conditions` are added to its own, and the strictest apply.
+
+        Under this member's `min_group_size`, a query that is not in a safe form needs
+        `waive_group_size`, and then runs without that limit. A safe form is always checked.
+        """
         if not isinstance(conditions, Conditions):
             conditions = parse_conditions(conditions or {})
         path = f"/v1/contracts/{quote(contract_id)}/approve"
         return await self._session.request(
-            "POST", path, ContractInfo, body=ApproveRequest(conditions)
+            "POST",
+            path,
+            ContractInfo,
+            body=ApproveRequest(conditions, waive_group_size=waive_group_size),
         )
 
     async def reject(self, contract_id: str, reason: str = "") -> ContractInfo:

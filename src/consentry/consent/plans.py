@@ -6,8 +6,9 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from consentry.consent.refusals import create_unsafe_form_error
 from consentry.consent.resources import Resources
-from consentry.ir.plan import ColumnUsage, ContainedPlan, Plan
+from consentry.ir.plan import ColumnUsage, ContainedPlan, FormRequest, Plan
 from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import InvalidContractError, OverloadedError
 from consentry.model.version import VERSION
@@ -38,9 +39,17 @@ class Plans:
             names = plan.checked_parameters
             if checked := tuple(p for p in contract.parameters if p.name.lower() in names):
                 await self._resources.engine.check_parameter_values(contract.computation, checked)
+            await self.check_own_group_size(contract)
             contained = ContainedPlan(plan, compute_digest(plan))
             self._cache.put(contract_id, contained)
         return contained
+
+    async def check_own_group_size(self, contract: Contract) -> None:
+        """Raise `InvalidContractError` if the contract's `min_group_size` cannot be enforced."""
+        if not contract.conditions.allows_single_values:
+            request = FormRequest(contract.computation, contract.parameters, (), ())
+            if violation := await self._resources.engine.find_aggregation_violation(request):
+                raise create_unsafe_form_error(contract.conditions, violation)
 
     async def check_new_contract(self, contract_id: str, contract: Contract) -> None:
         """Like `get_plan`, but require every use to be listed, as a first decision does."""

@@ -11,7 +11,7 @@ from consentry.contracts.parameters import get_python_value
 from consentry.ir.plan import JOIN_KEY_COUNT_MAX, RESULT_QUERY, Fragment
 from consentry.model.durations import format_duration
 from consentry.model.errors import RefusalReason, RefusedError
-from consentry.wire.contract import Contract
+from consentry.wire.contract import Contract, GroupSizeWaiver
 from consentry.wire.flows import FragmentFlow, JoinKeyFlow
 from consentry.wire.retention import RetentionTerm
 from consentry.wire.views import Flow, SharedKeys
@@ -285,6 +285,16 @@ def _describe_retention(contract: Contract) -> Iterator[str]:
         f"encrypted, for {format_duration(reuse.retention_seconds)}. A later contract may use "
         f"them if the same members approve it, its purpose is {_join_names(reuse.purposes, 'or')}, "
         f"and its recipients are among {_describe_recipients(reuse.recipients)}."
+    )
+
+
+def describe_waiver(member: str, waiver: GroupSizeWaiver, *, is_given: bool) -> str:
+    tables = f" for {_name_items('table', waiver.tables)}" if waiver.tables else ""
+    subject = f"{member} has waived" if is_given else f"An approval by {member} must waive"
+    return (
+        f"{subject} its min_group_size of {waiver.min_group_size:,}{tables}, so the result may "
+        "show the values of single rows. "
+        f"The query is not in a safe form, because {waiver.reason}."
     )
 
 

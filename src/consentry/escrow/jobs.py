@@ -114,6 +114,8 @@ class Jobs:
     ) -> ResultReference:
         async def execute(execution: Execution) -> ResultReference:
             reuse, permits = candidate, execution.held.permits
+            if not execution.conditions.allows_single_values:  # The check reads the owners' rows
+                reuse = None
             if reuse is not None and not are_origins_permitted(reuse.origins, permits):
                 reuse = None
             inputs, layout = await self._stage_inputs(

@@ -14,7 +14,6 @@ OWNER_COLUMN_NAME = "_owner"
 ColumnUse = Literal["join", "filter", "group", "aggregate", "output"]
 
 STAGED_ROW_ID = "__consentry_row"  # A unique BIGINT column that the escrow adds to a fragment
-GROUP_SIZE = "__consentry_size"
 MIN_GROUP_SIZE_PARAMETER = "_min_group_size"  # The escrow binds it to the strictest condition
 RESULT_QUERY = "sql"  # Name of the query that comes from the contract's `sql` field
 JOIN_KEYS_RELATION = "join_keys"  # What an owner calls the keys that it receives
@@ -64,7 +63,7 @@ class PlanRequest(Struct, frozen=True, omit_defaults=True):
 
 
 class FormRequest(Struct, frozen=True):
-    """Asks whether a computation is in a form that one owner's rules may approve."""
+    """Asks whether a computation is in a safe form under one member's limits."""
 
     request: PlanRequest
     parameters: tuple[Parameter, ...]
@@ -73,6 +72,7 @@ class FormRequest(Struct, frozen=True):
     join_columns: tuple[tuple[str, str], ...] = ()  # (table, column) pairs that list the use `join`
     aggregate_only_columns: tuple[tuple[str, str], ...] = ()  # Pairs that allow only that use
     secret_subjects: tuple[tuple[str, str], ...] = ()  # Subjects that allow at most that use
+    has_min_group_size: bool = True  # If false, only an `aggregate` limit applies
 
 
 class FilterTerm(Struct, frozen=True):
@@ -162,13 +162,8 @@ class Query(Struct, frozen=True, omit_defaults=True):
     name: str
     sql: str
     columns: tuple[Column, ...]
-    # With neither of these, output rows are not provably aggregates, and each is a group of 1.
-    # For an output without generated SQL: returns the smallest group size behind any row, or NULL.
-    group_size_sql: str | None = None
-    # Returns the output, with each row's group size or NULL in the added column `GROUP_SIZE`.
-    measured_sql: str | None = None
-    # Under a `GroupGuard`, in place of both: see `planner.group_checks`.
-    group_checks: tuple[str, ...] = ()
+    # See `planner.privacy.group_checks`. Without it, the query meets no `min_group_size`.
+    group_check_sql: str | None = None
     # `sql` is the author's text, with a correlated subquery or grouping sets: see `EAGER_REWRITES`.
     has_eager_rewrite: bool = False
     # DuckDB needs distinct counts to order such joins, so the job copies its inputs into tables.

@@ -11,8 +11,8 @@ from dataclasses import dataclass, replace
 
 from msgspec import structs
 
-from consentry.dialect.database import RESERVED_PREFIX, format_identifier
-from consentry.ir.expressions import Expression, UnsupportedError
+from consentry.dialect.database import format_identifier
+from consentry.ir.expressions import UnsupportedError
 from consentry.ir.plan import (
     TOP_N_COMMENT,
     Column,
@@ -52,38 +52,40 @@ from consentry.planner.frontend.requests import AnalyzedQuery, analyze_request, 
 from consentry.planner.inference.reductions import reduce_fragments
 from consentry.planner.privacy.group_checks import (
     CHECK_COLUMN_NAMES,
-    FAILING_CHECK,
-    create_group_checks,
+    apply_partial_aggregation,
+    create_group_check,
     omit_small_groups,
     rewrite_grouping,
 )
-from consentry.planner.privacy.group_sizes import append_size, measure_groups
 from consentry.planner.relation_sql import (
-    add_measured_sql,
     can_format_relation,
-    create_size_query,
     format_relation,
     list_iterated_reads,
 )
 from consentry.planner.reuse.blocks import encode_descriptor
 from consentry.planner.reuse.matching import StepMatcher
-from consentry.planner.rewrites.equivalences import simplify_row_counts, unshare_scans
+from consentry.planner.rewrites.equivalences import unshare_scans
 from consentry.planner.rewrites.group_filters import filter_small_groups
 from consentry.planner.rewrites.join_order import has_many_cross_products
 from consentry.planner.rewrites.nearest_joins import is_top_n_exact, needs_sign_columns
-from consentry.planner.rewrites.partial_aggregation import find_partial_aggregations
+from consentry.planner.rewrites.partial_aggregation import (
+    PartialAggregation,
+    find_partial_aggregations,
+)
 
 
 @dataclass(frozen=True)
 class Draft:
     query: AnalyzedQuery
-    root: Relation  # The query's columns, then hidden ones
-    size: Expression | None  # Over `root`: the smallest group behind a row
+    root: Relation
     steps: Mapping[str, Step]  # By label; their `sql` is not written yet
     has_generated_steps: bool
-    has_size_query: bool  # Groups are measured apart from the result, which has no generated SQL
     is_generated: bool = False
-    checks: tuple[Relation, ...] = ()  # In place of `size`, under a `GroupGuard`
+    check: Relation | None = None  # Of `min_group_size`, if the query is in a safe form
+
+    @property
+    def checks(self) -> tuple[Relation, ...]:
+        return () if self.check is None else (self.check,)
 
     @property
     def can_be_generated(self) -> bool:
@@ -101,7 +103,8 @@ def _create_reduced_plan(planner: "Planner", request: PlanRequest) -> Plan:
     names = {name for draft in planner.drafts for name in draft.query.bound.checked_parameters}
     plan = structs.replace(plan, checked_parameters=tuple(sorted(names)))
     outputs = {draft.root: len(draft.query.bound.columns) for draft in planner.drafts}
-    checks = [check for draft in planner.drafts for check in draft.checks]
+    # Any other check reads only the rows that the result depends on, which every reduction keeps.
+    checks = [check for draft in planner.drafts for check in draft.checks if request.group_guard]
     if any(draft.query.bound.is_value_dependent for draft in planner.drafts):
         return plan  # No reduction, and so no shared key, is proved for the statement that runs
     return reduce_fragments(
@@ -144,7 +147,7 @@ def match_steps(
     )
     drafts = []
     for draft, aggregated_draft in zip(planner.drafts, planner.aggregated_drafts, strict=True):
-        reusing = replace(draft, root=matcher.rewrite(draft.root), is_generated=True)
+        reusing = replace(draft, root=matcher.rewrite(draft.root), is_generated=True, check=None)
         is_reusing = _find_stored_names([reusing]) & {step.name for step in matcher.reused_steps}
         is_usable = is_reusing and draft.can_be_generated and _can_generate_all(reusing)
         drafts.append(reusing if is_usable else aggregated_draft)
@@ -163,20 +166,25 @@ class Planner:
         for query in self._queries:
             step_count = sum(len(draft.steps) for draft in self.drafts)
             self.drafts.append(_create_draft(query, step_count, request.group_guard))
-        self.demands = _trace_drafts(self.drafts)
+        self.demands = _trace_drafts([replace(draft, check=None) for draft in self.drafts])
         roots = [draft.root for draft in self.drafts]
         aggregations = find_partial_aggregations(
             [
                 draft.root
                 for draft in self.drafts
-                if _has_aggregate(draft) and draft.can_be_generated and not draft.checks
+                if _has_aggregate(draft)
+                and draft.can_be_generated
+                and not (draft.check and request.group_guard)
             ],
             roots,
             self.demands,
+            list_relations(draft.root for draft in self.drafts if draft.check),
         )
-        self.merges = {aggregate: item.merge for aggregate, item in aggregations.items()}
+        self.merges: dict[Relation, Relation] = {
+            aggregate: item.merge for aggregate, item in aggregations.items()
+        }
         self._aggregated_names = {item.scan: item.fragment.name for item in aggregations.values()}
-        self.aggregated_drafts = [_apply_merges(draft, self.merges) for draft in self.drafts]
+        self.aggregated_drafts = [_apply_aggregations(draft, aggregations) for draft in self.drafts]
         scans = list_scans(*(r for d in self.aggregated_drafts for r in (d.root, *d.checks)))
         demands = _trace_drafts(self.aggregated_drafts)
         self.scan_fragments = ScanFragments(
@@ -220,7 +228,7 @@ class Planner:
             steps.append(structs.replace(step, sql=sql))
             items = (
                 f"{format_stored_column(column, step.name)} AS {format_identifier(column.name)}"
-                for column in step.columns[: len(relation.names)]
+                for column in step.columns
             )
             step_queries[relation.label] = f"SELECT {', '.join(items)} FROM {step.name}"
             return Stored((), step.name, step.columns)
@@ -238,26 +246,22 @@ class Planner:
             sql = self._format_statement(draft, step_queries)
             if is_top_n_exact(root, len(columns), draft.query.bound.plan):
                 sql = TOP_N_COMMENT + sql
-        checks = (format_relation(item, CHECK_COLUMN_NAMES, format_scan) for item in draft.checks)
+        check_sql = None
+        if draft.check is not None:
+            check_sql = format_relation(draft.check, CHECK_COLUMN_NAMES, format_scan)
         has_eager_rewrite = not draft.is_generated and any(
             isinstance(relation, Domain)
             or (isinstance(relation, Aggregate) and relation.grouping_sets)
             for relation in list_relations([draft.query.bound.root])
         )
-        query = Query(
+        return Query(
             draft.query.name,
             sql,
             columns,
-            group_checks=tuple(checks),
+            group_check_sql=check_sql,
             has_eager_rewrite=has_eager_rewrite,
             has_join_cycle=has_join_cycle(draft.root),
         )
-        if draft.size is None:
-            return query
-        if not draft.has_size_query:
-            return add_measured_sql(query, root, draft.size, format_scan)
-        size_sql = format_relation(create_size_query(root, draft.size), ["size"], format_scan)
-        return structs.replace(query, group_size_sql=size_sql)
 
     def _format_statement(
         self, draft: Draft, step_queries: Mapping[str, str], output_label: str | None = None
@@ -271,71 +275,40 @@ class Planner:
         )
 
 
-def _create_draft(
-    query: AnalyzedQuery,
-    first_step_index: int,
-    guard: GroupGuard | None,
-    *,
-    has_size_query: bool = False,
-) -> Draft:
-    unmeasured = query.root if has_size_query else unshare_scans(query.root)
-    checks: tuple[Relation, ...] = ()
-    if guard is None:
-        root, size = measure_groups(unmeasured, shares_ties=has_size_query)
-    else:
-        checks = _create_checks(unmeasured, guard)
-        if guard.omits_small_groups:
-            unmeasured = _omit_groups(query, guard)
-        else:
-            with suppress(UnsupportedError):  # No rule approves such a query
-                unmeasured = rewrite_grouping(unmeasured, guard)
-        root, size = unmeasured, None
+def _create_draft(query: AnalyzedQuery, first_step_index: int, guard: GroupGuard | None) -> Draft:
+    root, check = unshare_scans(query.root), None
+    with suppress(UnsupportedError):  # Any approver may add a `min_group_size` to a safe form
+        check = create_group_check(root, guard)
+    if guard is not None and guard.omits_small_groups:
+        root = _omit_groups(query, guard)
+    elif guard is not None:
+        with suppress(UnsupportedError):  # Such a query needs a waiver
+            root = rewrite_grouping(root, guard)
     has_generated_steps = all(can_format_relation(s, len(s.types)) for s in _list_saved(root))
-    if not has_generated_steps:  # A step that runs as written has no hidden columns
-        root, size = unmeasured, None
-    column_count = len(query.bound.columns)
-    if size is not None and not can_format_relation(
-        *_create_size_output(root, column_count, size, has_size_query)
-    ):
-        if not has_size_query:  # A separate query needs no SQL form of the output expressions
-            draft = _create_draft(query, first_step_index, guard, has_size_query=True)
-            if draft.size is not None:
-                return draft
-        size = None
     steps = {}
     for index, saved in enumerate(_list_saved(root), first_step_index):
-        names = [
-            *saved.names,
-            *(f"{RESERVED_PREFIX}_{i}" for i in range(len(saved.names), len(saved.types))),
-        ]
         steps[saved.label] = Step(
             name=f"_step_{index}",
             label=saved.label,
             sql="",
-            columns=tuple(map(Column, names, saved.types)),
+            columns=tuple(map(Column, saved.names, saved.types)),
             tables=tuple(dict.fromkeys((s.table.owner, s.table.table) for s in list_scans(saved))),
             descriptor=encode_descriptor(saved if has_generated_steps else None),
         )
-    draft = Draft(query, root, size, steps, has_generated_steps, has_size_query, checks=checks)
+    draft = Draft(query, root, steps, has_generated_steps, check=check)
     cause = find_rewrite_cause(query.statement.root, query.bound.root)
     if cause is not None and not draft.can_be_generated:
         with report_sql_errors(query.name, query.sql):
             raise cause
     is_rewritten = (
         cause is not None
-        or unmeasured is not query.root
-        or bool(checks)  # They are generated, and must describe what runs
+        or root is not query.root
+        or bool(check and (guard or query.bound.checked_parameters))  # It must describe what runs
         or has_many_cross_products(root)
         or has_failing_unused_column(query.bound.root)
         or has_owner_row_count(query.statement.root, query.bound.root)
     )
     return replace(draft, is_generated=is_rewritten and draft.can_be_generated)
-
-
-def _create_checks(root: Relation, guard: GroupGuard) -> tuple[Relation, ...]:
-    checks = tuple(map(simplify_row_counts, create_group_checks(root, guard)))
-    has_sql = all(can_format_relation(check, len(CHECK_COLUMN_NAMES)) for check in checks)
-    return checks if has_sql else (FAILING_CHECK,)
 
 
 def _omit_groups(query: AnalyzedQuery, guard: GroupGuard) -> Relation:
@@ -352,15 +325,6 @@ def _omit_groups(query: AnalyzedQuery, guard: GroupGuard) -> Relation:
     return root
 
 
-def _create_size_output(
-    root: Relation, column_count: int, size: Expression, has_size_query: bool
-) -> tuple[Relation, int]:
-    """Return the relation that measures the groups of `root`, with its column count."""
-    if has_size_query:
-        return create_size_query(root, size), 1
-    return append_size(root, column_count, size), column_count + 1
-
-
 def _list_saved(root: Relation) -> list[Saved]:
     return [relation for relation in list_relations([root]) if isinstance(relation, Saved)]
 
@@ -371,10 +335,6 @@ def _list_outputs(draft: Draft) -> list[tuple[Relation, int]]:
     outputs = [(draft.root, column_count)]
     outputs += [(saved, len(saved.types)) for saved in _list_saved(draft.root)]
     outputs += [(check, len(CHECK_COLUMN_NAMES)) for check in draft.checks]
-    if draft.size is not None:
-        outputs.append(
-            _create_size_output(draft.root, column_count, draft.size, draft.has_size_query)
-        )
     return outputs
 
 
@@ -391,10 +351,18 @@ def _has_aggregate(draft: Draft) -> bool:
     return any(isinstance(relation, Aggregate) for relation in list_relations([draft.root]))
 
 
-def _apply_merges(draft: Draft, merges: Mapping[Relation, Relation]) -> Draft:
-    if merges.keys().isdisjoint(list_relations([draft.root])):
+def _apply_aggregations(draft: Draft, aggregations: Mapping[Relation, PartialAggregation]) -> Draft:
+    own = {
+        item: aggregations[item] for item in list_relations([draft.root]) if item in aggregations
+    }
+    if not own:
         return draft
-    return replace(draft, root=replace_relations(draft.root, merges), is_generated=True)
+    root = replace_relations(draft.root, {aggregate: item.merge for aggregate, item in own.items()})
+    if (check := draft.check) is not None:
+        (aggregation,) = own.values()  # A safe form has one grouping
+        assert aggregation.group_size is not None
+        check = apply_partial_aggregation(check, aggregation.merge, aggregation.group_size)
+    return replace(draft, root=root, is_generated=True, check=check)
 
 
 def _find_stored_names(drafts: Sequence[Draft]) -> set[str]:

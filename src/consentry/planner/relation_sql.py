@@ -2,9 +2,6 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
-from dataclasses import replace
-
-from msgspec import structs
 
 from consentry.dialect.database import format_identifier
 from consentry.dialect.expression_sql import format_expression
@@ -12,11 +9,10 @@ from consentry.ir.expressions import (
     NOT_DISTINCT,
     Expression,
     UnsupportedError,
-    create_generated,
     get_column_indexes,
     is_comparison,
 )
-from consentry.ir.plan import GROUP_SIZE, TOP_N_COMMENT, Query
+from consentry.ir.plan import TOP_N_COMMENT
 from consentry.ir.predicates import is_within
 from consentry.ir.relations import (
     Aggregate,
@@ -42,8 +38,6 @@ from consentry.ir.relations import (
 from consentry.ir.stages import RECURSION_PREFIX
 from consentry.planner.analysis.lineage import demand_columns, trace_columns
 from consentry.planner.fragments import format_stored_column
-from consentry.planner.privacy.group_sizes import append_size
-from consentry.planner.rewrites.equivalences import simplify_row_counts
 from consentry.planner.rewrites.join_order import has_many_cross_products, order_joins
 from consentry.planner.rewrites.nearest_joins import add_sign_columns
 
@@ -61,37 +55,6 @@ def format_relation(root: Relation, names: Sequence[str], format_scan: ScanForma
     comment = "" if signed is None else TOP_N_COMMENT
     sql = f"SELECT {comment}{', '.join(items)} FROM {formatter.sources[formatter.root]}"
     return f"WITH RECURSIVE {', '.join(formatter.ctes)} {sql}" if formatter.ctes else sql
-
-
-def add_measured_sql(
-    query: Query, root: Relation, size: Expression, format_scan: ScanFormatter
-) -> Query:
-    """`root` outputs the columns of `query`, then the hidden ones that `size` reads."""
-    names = [*(column.name for column in query.columns), GROUP_SIZE]
-    measured = simplify_row_counts(append_size(root, len(query.columns), size))
-    return structs.replace(query, measured_sql=format_relation(measured, names, format_scan))
-
-
-def create_size_query(relation: Relation, size: Expression) -> Relation:
-    """Return the query for the smallest `size`.
-
-    If it has no SQL form, it omits the final sorts and limits, then the filters too. More rows
-    can only lower the result.
-    """
-    # A row can have no size, if its values come from the unmatched side of an outer join.
-    minimum = create_generated(size.type, "min({})", size)
-    for kinds in ((), (Sort, Limit), (Sort, Limit, Filter, DistinctOn)):
-        query = Aggregate((_omit_final_operators(relation, kinds),), (), (minimum,))
-        if can_format_relation(query, 1):
-            break
-    return query
-
-
-def _omit_final_operators(relation: Relation, kinds: tuple[type[Relation], ...]) -> Relation:
-    if not kinds or type(relation) not in (Project, *kinds):
-        return relation
-    child = _omit_final_operators(relation.inputs[0], kinds)
-    return replace(relation, inputs=(child,)) if isinstance(relation, Project) else child
 
 
 def can_format_relation(root: Relation, column_count: int) -> bool:

@@ -55,6 +55,7 @@ class Template(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tr
     parameters: dict[str, ParameterLimits] = {}
     when: str | None = None
     conditions: Conditions = Conditions()
+    waive_group_size: bool = False  # Approves its query also if that is not in a safe form
 
 
 class Policy(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -69,6 +70,7 @@ class Policy(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
     templates: tuple[Template, ...] = ()
     retained_inputs: tuple[RetentionEntry, ...] = ()
     intended_names: tuple[str, ...] = ()  # Members, tables and `table.column` that may not exist
+    allow_group_size_waiver: bool = True
 
     @property
     def entries(self) -> tuple[Rule | Template, ...]:

@@ -23,12 +23,13 @@ from consentry.policy.guards import create_form_request, find_guard_violations
 from consentry.policy.parameter_readings import is_boolean, iter_possible_readings, iter_readings
 from consentry.policy.parameter_uses import is_converted_to_text, is_only_searched, is_used_as_list
 from consentry.policy.variables import RULE_DIALECT, VARIABLES, get_column_uses, respell_parameters
-from consentry.wire.contract import Conditions, Contract
+from consentry.wire.contract import Conditions, Contract, GroupSizeWaiver
 from consentry.wire.views import DecisionAction
 
 # Raised by each release that refuses what an earlier one approved. An approval of a lower version
 # is evaluated again at its next permit.
-EVALUATION_VERSION = 1
+EVALUATION_VERSION = 2
+SAFE_FORM_VERSION = 2  # From this version on, an approval with a `min_group_size` has a safe form
 
 _PARAMETERS = "contract.parameters"
 _TEMPLATE_HASH = "contract.template_hash"
@@ -47,7 +48,9 @@ class Evaluation(Struct, frozen=True):
     reason: RefusalReason | None = None  # Set if `action` is "reject"
     conditions: Conditions = Conditions()  # In addition to the contract's own
     escrows: tuple[str, ...] = ()  # The contract's escrows that the member accepts
-    form_request: FormRequest | None = None  # Set if a rule approves once the form is proved safe
+    form_request: FormRequest | None = None  # Set if the outcome depends on the planner's answer
+    # What an approval has to waive. `conditions` then has no `min_group_size`.
+    group_size_waiver: GroupSizeWaiver | None = None
 
 
 def evaluate_limits(contract: Contract, member: str, policy: Policy) -> Evaluation:
@@ -71,7 +74,7 @@ def evaluate_limits(contract: Contract, member: str, policy: Policy) -> Evaluati
     violations = _find_subject_violations(contract, member, policy, tables)
     violations += _find_column_violations(contract, member, policy)
     violations += _find_key_flow_violations(contract, member, policy)
-    sized_tables = [table for table in tables if (policy.get_min_group_size(table) or 1) > 1]
+    sized_tables = _list_sized_tables(contract, member, policy)
     violations = violations or find_guard_violations(contract, member, sized_tables)
     if violations:
         return Evaluation("reject", "; ".join(violations), reason=RefusalReason.POLICY_VIOLATION)
@@ -82,55 +85,103 @@ def evaluate_limits(contract: Contract, member: str, policy: Policy) -> Evaluati
 
 
 def evaluate_contract(
-    contract: Contract, member: str, policy: Policy, form_defect: str | None = _UNCHECKED_FORM
+    contract: Contract, member: str, policy: Policy, violation: str | None = _UNCHECKED_FORM
 ) -> Evaluation:
     """Apply the limits, then the first matching rule, then the first matching template.
 
     If the evaluation has a `form_request`, evaluate again with the planner's answer to it as
-    `form_defect`. Until then, the action is review.
+    `violation`. Until then, the action is review.
     """
     limits = evaluate_limits(contract, member, policy)
     evaluation = _match_entries(contract, member, policy.entries, limits)
-    if evaluation.action != "approve":
-        return evaluation
     has_size = not evaluation.conditions.allows_single_values
+    if evaluation.action != "approve" and not has_size:
+        return evaluation
     request = create_form_request(contract, member, policy, has_min_group_size=has_size)
     if request is None:
         return evaluation
     review = replace(evaluation, action="review", rule=None)
-    if contract.conditions.pre:  # A template's hash does not cover them either
-        return replace(
+    is_by_rule = evaluation.action == "approve" and any(
+        rule.name == evaluation.rule for rule in policy.rules
+    )
+    if violation is _UNCHECKED_FORM and (has_size or is_by_rule):
+        return replace(review, form_request=request)
+    if evaluation.action == "approve" and contract.conditions.pre:  # No template hash covers them
+        evaluation = replace(
             review,
             message=f"{member} has a min_group_size or aggregate limit, so an officer must review "
             "the contract: its own preconditions count the rows of any group, however small",
         )
-    if evaluation.rule not in [rule.name for rule in policy.rules]:
+    elif is_by_rule and violation is not None:
+        message = (
+            f"rule {evaluation.rule!r} of {member} approves only queries in a safe form under its "
+            f"{'min_group_size' if has_size else 'aggregate limit'}, so an officer must review "
+            f"this one{'' if has_size else f': {violation}'}"
+        )
+        # The rule's conditions bind a template, as they bind an officer.
+        evaluation = _match_entries(contract, member, policy.templates, review)
+        if evaluation.action == "review":
+            evaluation = replace(review, message=message)
+    evaluation = _require_waiver(contract, member, policy, evaluation, violation)
+    if evaluation.group_size_waiver is None:
         return evaluation
-    if form_defect is None:
-        conditions = evaluation.conditions.merge(Conditions(strict_groups=has_size))
-        return replace(evaluation, conditions=conditions)
-    # The rule's conditions bind a template, as they bind an officer.
-    templated = _match_entries(contract, member, policy.templates, review)
-    if templated.action != "review":
-        return templated
-    return replace(
-        review,
-        message=f"rule {evaluation.rule!r} of {member} approves only queries in a safe form under "
-        f"its min_group_size or aggregate limit, so an officer must review this one: {form_defect}",
-        form_request=request if form_defect is _UNCHECKED_FORM else None,
-    )
+    message = f"The query is not in a safe form, because {violation}"
+    if evaluation.action != "approve":
+        cause = evaluation.message
+    elif any(item.waive_group_size for item in policy.templates if item.name == evaluation.rule):
+        message = f"{evaluation.message}, and waives min_group_size. {message}"
+        return replace(evaluation, message=message)
+    else:
+        cause = f"template {evaluation.rule!r} of {member} does not set waive_group_size"
+    message = f"{cause}. {message}. An approval needs a waiver of min_group_size"
+    return replace(evaluation, action="review", rule=None, message=message)
 
 
-def evaluate_review(contract: Contract, member: str, policy: Policy) -> Evaluation:
+def evaluate_review(
+    contract: Contract, member: str, policy: Policy, violation: str | None = _UNCHECKED_FORM
+) -> Evaluation:
     """Apply what binds an officer: the limits, and the first matching rule or template.
 
-    A `reject` rule rejects the contract. Any other entry adds its conditions.
+    A `reject` rule rejects the contract. Any other entry adds its conditions. The caller must
+    check that the officers have given the `group_size_waiver`. See `evaluate_contract` for
+    `violation`.
     """
     limits = evaluate_limits(contract, member, policy)
     evaluation = _match_entries(contract, member, policy.entries, limits)
     if evaluation.action == "reject":
         return evaluation
-    return replace(limits, conditions=evaluation.conditions)
+    evaluation = replace(limits, conditions=evaluation.conditions)
+    if violation is _UNCHECKED_FORM and not evaluation.conditions.allows_single_values:
+        request = create_form_request(contract, member, policy, has_min_group_size=True)
+        return replace(evaluation, action="review", form_request=request)
+    return _require_waiver(contract, member, policy, evaluation, violation)
+
+
+def _require_waiver(
+    contract: Contract, member: str, policy: Policy, evaluation: Evaluation, violation: str | None
+) -> Evaluation:
+    """Replace a `min_group_size` that cannot be enforced by its waiver, or reject the contract."""
+    size = evaluation.conditions.min_group_size or 1
+    if violation is None or size <= 1:
+        return evaluation
+    if not policy.allow_group_size_waiver:
+        message = (
+            f"{member} allows no waiver of its min_group_size (allow_group_size_waiver is false), "
+            f"and the query is not in a safe form, because {violation}"
+        )
+        return Evaluation("reject", message, reason=RefusalReason.POLICY_VIOLATION)
+    return replace(
+        evaluation,
+        conditions=replace(evaluation.conditions, min_group_size=None),
+        group_size_waiver=GroupSizeWaiver(
+            size, _list_sized_tables(contract, member, policy), violation
+        ),
+    )
+
+
+def _list_sized_tables(contract: Contract, member: str, policy: Policy) -> tuple[str, ...]:
+    tables = contract.get_tables(member)
+    return tuple(table for table in tables if (policy.get_min_group_size(table) or 1) > 1)
 
 
 def add_officer_conditions(

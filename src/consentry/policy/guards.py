@@ -25,7 +25,7 @@ def find_guard_violations(contract: Contract, member: str, tables: Collection[st
 def create_form_request(
     contract: Contract, member: str, policy: Policy, *, has_min_group_size: bool
 ) -> FormRequest | None:
-    """Return None unless a rule's approval needs the proof that the query's form is safe."""
+    """Return None unless a limit of `member` depends on whether the query's form is safe."""
     tables = {
         table
         for (table, column), uses in get_column_uses(contract, member).items()
@@ -34,9 +34,10 @@ def create_form_request(
         and "output" not in allowed
     }
     if has_min_group_size:
-        tables.update(filter(policy.has_min_group_size, contract.get_tables(member)))
+        own_tables = contract.get_tables(member)  # An officer's size may be meant for any of them
+        tables.update(list(filter(policy.has_min_group_size, own_tables)) or own_tables)
     keys = _list_table_keys(contract, member, tables)
-    if not keys:
+    if not keys and not has_min_group_size:
         return None
     join_columns = tuple(
         name for name in get_column_uses(contract, member) if is_join_column(policy, *name)
@@ -59,6 +60,7 @@ def create_form_request(
         join_columns,
         aggregate_only_columns,
         secret_subjects,
+        has_min_group_size,
     )
 
 

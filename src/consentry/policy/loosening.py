@@ -31,6 +31,8 @@ def list_loosenings(old: Policy, new: Policy) -> list[str]:
     ]
     if new.required_officers < old.required_officers:
         changes.append(f"required_officers falls to {new.required_officers}")
+    if new.allow_group_size_waiver > old.allow_group_size_waiver:
+        changes.append("allow_group_size_waiver becomes true")
     for table in dict.fromkeys([*old.tables, *new.tables]):
         changes += _compare_table(old, new, table)
     changes += [
@@ -115,7 +117,11 @@ def _compare_entries(
                 f"{_name_entry(other)} may approve what {_name_entry(entry)} has restricted"
                 for other in later
                 if _get_action(other) == "approve"
-                and (_can_fail(entry) or not _implies(other.conditions, entry.conditions))
+                and (
+                    _can_fail(entry)
+                    or not _implies(other.conditions, entry.conditions)
+                    or _adds_waiver(entry, other)
+                )
             )
     for index, entry in enumerate(new):
         action, conditions = _get_action(entry), entry.conditions
@@ -154,11 +160,17 @@ def _allows_more(old: Entry, new: Entry) -> bool:
     if _get_action(old) != _get_action(new) == "reject" and "parameters" in (new.when or ""):
         return old.conditions != Conditions()
     if isinstance(old, Template) and isinstance(new, Template):
-        return not all(
+        return _adds_waiver(old, new) or not all(
             name in new.parameters and new.parameters[name].is_within(limits)
             for name, limits in old.parameters.items()
         )
     return _matches_less(new, old)
+
+
+def _adds_waiver(old: Entry, new: Entry) -> bool:
+    if not (isinstance(old, Template) and isinstance(new, Template)):
+        return False
+    return old.hash == new.hash and new.waive_group_size > old.waive_group_size
 
 
 def _matches_less(old: Entry, new: Entry) -> bool:

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from consentry.model.errors import RefusalReason, RefusedError
 from consentry.wire.consent import Scope
-from consentry.wire.contract import Contract
+from consentry.wire.contract import Contract, GroupSizeWaiver
 from consentry.wire.records import (
     VOID_PREFIX,
     DecisionRecord,
@@ -100,6 +100,12 @@ def renew_approval(
         is_untrusted = proposal.reason is RefusalReason.NO_TRUSTED_ESCROW
         reason = RefusalReason.NO_TRUSTED_ESCROW if is_untrusted else RefusalReason.POLICY_VIOLATION
         cause = proposal.message
+    elif (waiver := _find_missing_waiver(approval, proposal)) is not None:
+        reason = RefusalReason.POLICY_VIOLATION
+        cause = (
+            "its officers have not waived the current min_group_size, and the query is not in a "
+            f"safe form, because {waiver.reason}"
+        )
     elif not escrows:
         reason, cause = RefusalReason.NO_TRUSTED_ESCROW, "it has ceased to trust each escrow once"
     else:
@@ -110,9 +116,30 @@ def renew_approval(
             escrows=escrows,
             scopes=tuple(dict.fromkeys(approval.scopes + proposal.scopes)),
             void_number=approval.void_number,
+            # The officers' waiver outlasts a policy that does not need all of it.
+            group_size_waiver=(
+                proposal if proposal.rule or approval.rule else approval
+            ).group_size_waiver,
         )
     message = f"its policy no longer approves it: {cause}. Submit a new contract."
-    return replace(proposal, is_approved=False, reason=reason, message=message, escrows=())
+    return replace(
+        proposal,
+        is_approved=False,
+        reason=reason,
+        message=message,
+        escrows=(),
+        group_size_waiver=None,
+    )
+
+
+def _find_missing_waiver(
+    approval: DecisionRecord, proposal: DecisionRecord
+) -> GroupSizeWaiver | None:
+    """P1: a renewal waives only what a template waives now, or what the officers have waived."""
+    if proposal.group_size_waiver is None or proposal.rule is not None:
+        return None
+    given = approval.group_size_waiver if approval.rule is None else None
+    return None if proposal.group_size_waiver.is_within(given) else proposal.group_size_waiver
 
 
 def get_guard_keys(decision: DecisionRecord) -> list[str]:

@@ -125,6 +125,7 @@ class Drafter:
             nonce=resources.environment.create_id(),
         )
         await check_conditions(resources, contract, draft.conditions)
+        await self._contracts.plans.check_own_group_size(contract)
         return self._contracts.verify_contract(resources.signer.sign(contract), member)
 
     async def _get_hold_nonces(

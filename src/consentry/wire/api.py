@@ -40,6 +40,7 @@ class Page(Struct, Generic[ItemT], frozen=True):
 class ApproveRequest(Struct, frozen=True, forbid_unknown_fields=True):
     conditions: Conditions = Conditions()
     idempotency_key: Name | None = None  # Keeps a delayed copy of a refused request from applying
+    waive_group_size: bool = False  # Without effect on a safe form, whose groups are always checked
 
 
 class RejectRequest(Struct, frozen=True, forbid_unknown_fields=True):

@@ -11,9 +11,8 @@ from consentry.wire.flows import Flows, FragmentFlow, JoinKeyFlow
 # Version 2 added key flows. Version 3 has no planner version, and no SQL in its flows.
 CONTRACT_FORMAT_VERSION = 3
 
-# Like `MIN_GROUP_SIZE_PARAMETER`, the escrow binds these to the conditions of the same name.
+# Like `MIN_GROUP_SIZE_PARAMETER`, the escrow binds this to the condition of the same name.
 MIN_RESULT_GROUP_SIZE_PARAMETER = "_min_result_group_size"
-STRICT_GROUPS_PARAMETER = "_strict_groups"
 
 
 class Conditions(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -21,7 +20,7 @@ class Conditions(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=
     min_group_size: int | None = None
     pre: tuple[str, ...] = ()  # CEL, evaluated at each owner
     post: tuple[str, ...] = ()  # SQL over the relation `result`
-    strict_groups: bool = False  # A rule's approval adds this to `min_group_size`
+    strict_groups: bool = False  # Without effect. Documents of releases up to 0.5.0 have it
     # Under a `GroupGuard`, a `min_group_size` that no owner's policy sets. It also covers the
     # subjects of the tables that the guard does not list. Only a node sets it.
     min_result_group_size: int = 1
@@ -60,6 +59,22 @@ class Conditions(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=
             and merged.strict_groups == self.strict_groups
             and merged.min_result_group_size == self.min_result_group_size
             and set(other.post) <= set(self.post)
+        )
+
+
+class GroupSizeWaiver(Struct, frozen=True):
+    """A member's `min_group_size` that is not enforced, because the query is not in a safe form."""
+
+    min_group_size: int
+    tables: tuple[str, ...]  # Those with a table limit. Empty if only a rule or template has one
+    reason: str  # Completes "The query is not in a safe form, because ..."
+
+    def is_within(self, other: "GroupSizeWaiver | None") -> bool:
+        """Return whether whoever gave `other` has seen every limit that this waiver lifts."""
+        return (
+            other is not None
+            and self.min_group_size <= other.min_group_size
+            and set(self.tables) <= set(other.tables)
         )
 
 

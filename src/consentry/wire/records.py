@@ -67,7 +67,7 @@ from msgspec import Struct
 from consentry.model.errors import RefusalReason
 from consentry.model.identity import MemberInfo, NodeId
 from consentry.wire.consent import Attempt, Scope, ScopeKind
-from consentry.wire.contract import Conditions
+from consentry.wire.contract import Conditions, GroupSizeWaiver
 from consentry.wire.retention import RetentionTerm
 from consentry.wire.signing import Signed
 
@@ -161,6 +161,7 @@ class EndorsementRecord(Struct, frozen=True):
     policy_version: int = 0
     # The first unrevoked generation of each scope that trust in another escrow would add
     untrusted_scopes: tuple[ScopeGeneration, ...] = ()
+    group_size_waiver: GroupSizeWaiver | None = None
 
 
 class DecisionRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
@@ -176,6 +177,9 @@ class DecisionRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     void_number: int = 0  # The number of the `void/` record that would void this approval
     evaluation_version: int = 0  # The `EVALUATION_VERSION` of the release that decided
     retention: tuple[RetentionTerm, ...] = ()
+    group_size_waiver: GroupSizeWaiver | None = (
+        None  # Of the template `rule`, or else of `officers`
+    )
 
 
 class CoverageRecord(Struct, frozen=True):

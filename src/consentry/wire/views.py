@@ -7,7 +7,7 @@ from msgspec import Meta, Struct
 from consentry.ir.plan import Column
 from consentry.model.errors import ErrorInfo, RefusalReason, RunPendingError
 from consentry.wire.consent import Scope
-from consentry.wire.contract import Conditions, Contract
+from consentry.wire.contract import Conditions, Contract, GroupSizeWaiver
 
 RunState = Literal["pending_approval", "running", "ready", "refused"]
 # `hosted`: the member is the contract's escrow and not one of its approvers.
@@ -140,6 +140,7 @@ class ExpectedDecision(Struct, frozen=True):
     member: str
     action: Literal["approve", "review", "reject", "unknown"]
     message: str
+    needs_group_size_waiver: bool = False  # With the action approve, a template gives it
 
 
 class Explanation(Struct, frozen=True, kw_only=True):
@@ -175,6 +176,8 @@ class ContractInfo(Struct, frozen=True, kw_only=True):
     function_hash: str | None
     contract: Contract
     revoked_by: str | None = None  # An officer, or "policy". `decided_by` had approved it
+    # What the local member has waived, or while the contract is pending, would have to waive
+    group_size_waiver: GroupSizeWaiver | None = None
 
 
 class RevocationPreview(Struct, frozen=True):

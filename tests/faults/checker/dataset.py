@@ -103,6 +103,14 @@ TEMPLATES = {
     # Large enough to be partitioned. Only the inner join may send all payments to each partition.
     "wires_inner": Template(_WIRES_SQL.format(join_type="INNER"), _WIRES_COLUMNS),
     "wires_outer": Template(_WIRES_SQL.format(join_type="LEFT"), _WIRES_COLUMNS),
+    "wires_safe_form": Template(
+        """SELECT p._owner AS owner, p.batch, count(DISTINCT p.payment_id) AS payment_count,
+               count(DISTINCT w.note) AS note_count
+        FROM alliance.payments p LEFT JOIN alliance.wires w
+          ON w.account_id = p.account_id AND w.bucket = p.amount % 50
+        WHERE p.amount >= $min_amount GROUP BY ALL""",
+        _WIRES_COLUMNS,
+    ),
     "wires_step": Template(
         _WIRES_STEP_SQL.format(
             step="{step}", aggregates="sum(hash(s.note, region, payment_id) % 97)::BIGINT AS total"

@@ -12,14 +12,18 @@ def alliance(create_module_alliance):
     return create_module_alliance(bank_count=3, nodes_per_bank=1)
 
 
-@pytest.mark.parametrize("type_name", ["VARCHAR", pytest.param("ENUM('a', 'b')", marks=shows_bug)])
-def test_type_of_a_key_keeps_the_group_size(alliance, type_name):
-    sql = f"""
-        SELECT if(hash(booked_at) % 2 = 0, 'a', 'b')::{type_name}, count(*)
-        FROM bank_02.transactions GROUP BY 1
-    """
-    contract = create_contract(sql, ["bank_02"], conditions={"min_group_size": 2})
-    assert alliance.connect("bank_01").submit(contract).wait(60).state == "ready"
+def test_group_size_admits_an_enum_only_after_the_grouping(alliance):
+    def submit_query(key):
+        sql = f"""
+            SELECT if(amount > 50, 'a', 'b')::ENUM('a', 'b'), count(*)
+            FROM bank_02.transactions GROUP BY {key}
+        """
+        contract = create_contract(sql, ["bank_02"], conditions={"min_group_size": 2})
+        return alliance.connect("bank_01").submit(contract)
+
+    assert submit_query("amount > 50").wait(60).state == "ready"
+    with pytest.raises(InvalidRequestError, match="key uses a cast to an ENUM"):
+        submit_query("1")
 
 
 @pytest.mark.parametrize("name", ["a_consentry", pytest.param("a__consentry", marks=shows_bug)])

@@ -5,6 +5,7 @@ from datetime import datetime
 import pyarrow
 import pytest
 
+from consentry import InvalidContractError
 from tests.support.alliances import (
     TIMEOUT_SECONDS,
     assert_refused,
@@ -83,31 +84,14 @@ def test_safe_form_cannot_join_on_the_protected_column(analyst):
         "WHERE amount < 100 AND EXISTS (FROM {0})",
         "WHERE counterparty_account_id IN (SELECT account_id FROM bank_02.accounts "
         "WHERE customer_id <= 2 * (SELECT avg(customer_id) FROM {0}))",
+        "WHERE counterparty_account_id NOT IN (SELECT account_id FROM {0})",
     ],
-    ids=["semi_join", "or", "exists", "average"],
+    ids=["semi_join", "or", "exists", "average", "negation"],
 )
-def test_subquery_counts_customers_and_not_their_accounts(alliance, analyst, clause):
+def test_subquery_on_a_limited_table_needs_a_waiver(alliance, analyst, clause):
     officer = alliance.connect("bank_02", "officer")
-
-    def start_run(country):
-        accounts = f"(FROM bank_02.accounts WHERE country = '{country}')"
-        sql = f"SELECT sum(amount) FROM bank_02.transactions {clause.format(accounts)}"
-        run = submit_query(analyst, sql)
-        wait_for_review(officer, run)
-        officer.approve(run.contract_id)
-        return run
-
-    assert fetch_rows(start_run("NO")) == [(sum(range(100)),)]
-    assert_refused(start_run("SE"), "postcondition_failed")
-
-
-def test_negated_subquery_does_not_count_the_accounts_of_one_customer(alliance, analyst):
-    officer = alliance.connect("bank_02", "officer")
-    run = submit_query(
-        analyst,
-        "SELECT sum(amount) FROM bank_02.transactions WHERE counterparty_account_id NOT IN "
-        "(SELECT account_id FROM bank_02.accounts WHERE customer_id <> 100)",
-    )
+    clause = clause.format("(FROM bank_02.accounts WHERE country = 'SE')")
+    run = submit_query(analyst, f"SELECT sum(amount) FROM bank_02.transactions {clause}")
     wait_for_review(officer, run)
-    officer.approve(run.contract_id)
-    assert_refused(run, "postcondition_failed")
+    with pytest.raises(InvalidContractError, match="must waive"):
+        officer.approve(run.contract_id)

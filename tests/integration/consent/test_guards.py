@@ -61,20 +61,6 @@ def get_expected_decision(analyst, contract):
     return next(item for item in decisions if item.member == "bank_02")
 
 
-def test_collecting_aggregate_needs_an_officer_and_has_no_group_size(
-    analyst, officer, apply_policy
-):
-    apply_policy("bank_02", tables={"customers": {"min_group_size": 50, "subject": "id"}})
-    contract = create_query(
-        "SELECT unnest(arg_min(t::VARCHAR, [''], 1000)) FROM bank_02.customers t"
-    )
-    assert get_expected_decision(analyst, contract).action == "review"
-    run = analyst.submit(contract)
-    wait_for_review(officer, run)
-    officer.approve(run.contract_id)
-    assert_refused(run, "postcondition_failed")
-
-
 @pytest.mark.parametrize("limits", [LIMITS, {"columns": LIMITS["columns"]}], ids=["size", "use"])
 @pytest.mark.parametrize(
     ("sql", "expected_text"),
@@ -132,7 +118,9 @@ def test_analyst_can_leave_out_small_groups(analyst, guarded):
         ]
 
 
-def test_join_that_repeats_a_summed_row_needs_a_template(analyst, guarded, apply_policy):
+def test_join_that_repeats_a_summed_row_is_refused_under_a_template_too(
+    analyst, guarded, apply_policy
+):
     contract = create_query(
         "SELECT sum(b.balance) AS total FROM bank_02.customers b "
         "JOIN bank_01.customers USING (region)"
@@ -140,14 +128,7 @@ def test_join_that_repeats_a_summed_row_needs_a_template(analyst, guarded, apply
     assert "repeats" in str(assert_refused(analyst.submit(contract), "postcondition_failed"))
     template = {"name": "weighted", "hash": analyst.explain(contract).template_hash}
     apply_policy("bank_02", tables={"customers": LIMITS}, rules=[], templates=[template])
-    assert analyst.submit(contract).fetch_result(TIMEOUT_SECONDS)["total"][0].as_py() == 3_979_300
-
-
-def test_template_approves_a_form_that_the_rule_cannot(analyst, guarded, apply_policy):
-    contract = create_query("SELECT stddev(balance) FROM bank_02.customers")
-    template = {"name": "spread", "hash": analyst.explain(contract).template_hash}
-    apply_policy("bank_02", tables={"customers": LIMITS}, templates=[template])
-    assert analyst.submit(contract).fetch_result(TIMEOUT_SECONDS).num_rows == 1
+    assert "repeats" in str(assert_refused(analyst.submit(contract), "postcondition_failed"))
 
 
 def test_function_inputs_and_preconditions_need_an_officer(analyst, apply_policy):

@@ -79,14 +79,14 @@ def test_size_of_the_contract_does_not_count_a_lookup_beside_a_limit(analyst, ap
     assert analyst.submit(contract).fetch_result(TIMEOUT_SECONDS).num_rows == 2
 
 
-def test_omit_small_groups_is_strict_only_under_a_rule(alliance, analyst, apply_policy):
+def test_omit_small_groups_is_strict_whoever_approves(alliance, analyst, apply_policy):
     tables = {"customers": {"min_group_size": 10}}
     sql = "SELECT region, sum(flag) FROM bank_02.customers GROUP BY 1"
     contract = create_query(sql, omit_small_groups=True)
     apply_policy("bank_02", tables=tables)
     assert analyst.submit(contract).fetch_result(TIMEOUT_SECONDS).num_rows == 0
     apply_policy("bank_02", tables=tables, rules=[])
-    assert submit_and_approve(alliance, contract).fetch_result(TIMEOUT_SECONDS).num_rows == 2
+    assert submit_and_approve(alliance, contract).fetch_result(TIMEOUT_SECONDS).num_rows == 0
 
 
 def test_postcondition_of_the_requester_reads_no_result_that_an_owner_refuses(

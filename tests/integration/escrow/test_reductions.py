@@ -207,13 +207,11 @@ def test_column_limit_of_one_owner_turns_the_check_off(alliance):
 
 
 def test_minimum_group_size_counts_the_duplicates_that_owners_otherwise_drop(alliance):
-    sql = (
-        "SELECT max(p.id % 2) FROM alliance.payments_integer p "
-        "JOIN (VALUES (0), (1)) v(parity) ON parity = p.id % 2"
-    )
+    # A floating-point key prevents partial aggregation.
+    sql = "SELECT DISTINCT (id % 2)::DOUBLE FROM alliance.payments_integer ORDER BY 1 DESC LIMIT 1"
     contract = create_contract(sql=sql, parameters={})
     rows, _, releases = run_contract(alliance, contract)
-    sized_rows, _, _ = run_contract(alliance, contract | {"conditions": {"min_group_size": 9000}})
+    sized_rows, _, _ = run_contract(alliance, contract | {"conditions": {"min_group_size": 4500}})
 
     assert rows == sized_rows == [(1,)]
     assert sum(item.byte_count for item in releases) < 3000

@@ -191,7 +191,7 @@ def test_fragments_of_a_join_are_retained(table):
 
 def test_later_contract_meets_its_own_conditions(table):
     table.run_query()
-    sql = "SELECT reference FROM payments"
+    sql = "SELECT DISTINCT reference FROM payments"
     run = table.submit_query(sql, conditions={"min_group_size": 5})
     assert_refused(run, "postcondition_failed")
 

@@ -122,12 +122,14 @@ def test_spread_step_gives_the_pooled_result(run_analysis, query):
     assert is_reused(run_analysis(STEP_SQL + query))
 
 
-def test_group_size_counts_the_rows_of_all_pieces(analyst, save_step, run_analysis):
+def test_group_size_is_checked_on_the_owners_rows_and_not_on_a_step(
+    analyst, save_step, run_analysis
+):
     save_step()
     sql = f"""{STEP_SQL}
         SELECT channel, count(DISTINCT account_id) AS n FROM transfers GROUP BY ALL ORDER BY ALL"""
     size = min(run_analysis(sql).fetch_result()["n"].to_pylist())
-    assert is_reused(run_analysis(sql, conditions={"min_group_size": size // 2}))
+    assert not is_reused(run_analysis(sql, conditions={"min_group_size": size // 2}))
 
 
 @pytest.mark.parametrize("damage", ["flip", "truncate", "remove", "exchange"])

@@ -118,7 +118,10 @@ def test_conditions_apply_to_the_merged_result(alliance, analyst, pooled):
 
 
 def test_group_size_counts_the_rows_of_all_buckets(alliance, analyst, pooled):
-    contract = create_contract(sql=SELF_JOIN_SQL)
+    aggregates = "count(*) AS pair_count, avg(t.amount)"
+    contract = create_contract(
+        sql=ACCOUNT_JOIN_SQL.replace("avg(t.amount * a.risk_score)", aggregates)
+    )
     size = min(pooled.run_contract(contract)["pair_count"].to_pylist())
 
     run = assert_pooled_result(

@@ -30,6 +30,7 @@ EXPECTED_RESULTS = {
     **dict.fromkeys(["Rule", "Template", "Officer", "Saved step", "Retained"], ROWS),
     **dict.fromkeys(["Rule under a group limit", "Officer under a group limit"], GROUP_ROWS),
 }
+UNSAFE_FORM_TITLES = ("Weighted sum", "Small weighted group")
 # A release derives these fields from the stored contract, so it may change them.
 DERIVED_FIELDS = {"summary", "description"}
 
@@ -54,6 +55,11 @@ def recorded_listings(alliance):
         if run["state"] == "pending_approval":  # Its progress is only in memory.
             for name in ("timings", "events", "waiting_for", "wait_reasons"):
                 del run[name]
+    # `test_approval_of_another_form_under_a_group_limit_ends` asserts these fields.
+    for name, fields in (("runs", ["fetch_refusal"]), ("contracts", ["state", "message"])):
+        for item in listings[BANK][name]:
+            for field in fields if item["title"] in UNSAFE_FORM_TITLES else ():
+                del item[field]
     return listings
 
 
@@ -132,6 +138,27 @@ def test_refused_contract_stays_refused(alliance, get_run, title):
     with pytest.raises(consentry.RefusedError):
         run.fetch_result(60)
     with pytest.raises(consentry.RefusedError):
+        alliance.connect(BANK).start_run(run.contract_id).fetch_result(60)
+
+
+@pytest.mark.parametrize("title", UNSAFE_FORM_TITLES)
+def test_approval_of_another_form_under_a_group_limit_ends(started_alliance, get_run, title):
+    alliance, listings = started_alliance
+    (contract,) = (item for item in listings[BANK]["contracts"] if item["title"] == title)
+    assert contract["state"] == "suspended"
+    assert "now needs a waiver" in contract["message"]
+    run = get_run(title)
+    if run.get_status().state == "ready":
+        assert run.get_status().fetch_refusal.reason == "policy_violation"
+        for refused_run in (run, alliance.connect(BANK).start_run(run.contract_id)):
+            with pytest.raises(consentry.RefusedError, match="now needs a waiver"):
+                refused_run.fetch_result(60)
+
+
+def test_own_group_limit_on_another_form_keeps_its_result_and_has_no_new_run(alliance, get_run):
+    run = get_run("Own group limit")
+    assert run.fetch_result(60).to_pylist() == [{"largest": max(row["amount"] for row in ROWS)}]
+    with pytest.raises(consentry.ConsentryError, match="add the postcondition"):
         alliance.connect(BANK).start_run(run.contract_id).fetch_result(60)
 
 

@@ -7,8 +7,8 @@ from msgspec import structs
 
 from consentry.contracts.parameters import create_parameters, get_python_value
 from consentry.ir.plan import (
-    GROUP_SIZE,
     JOIN_KEYS_RELATION,
+    MIN_GROUP_SIZE_PARAMETER,
     STAGED_ROW_ID,
     Column,
     PlanRequest,
@@ -17,7 +17,7 @@ from consentry.ir.plan import (
     TableSchema,
 )
 from consentry.planner.api import SESSION_SQL, create_plan, create_reuse_plan, find_tables
-from consentry.wire.contract import MIN_RESULT_GROUP_SIZE_PARAMETER, STRICT_GROUPS_PARAMETER
+from consentry.wire.contract import MIN_RESULT_GROUP_SIZE_PARAMETER
 
 
 def connect():
@@ -35,7 +35,7 @@ def connect():
 
 def select_parameters(connection, sql, values):
     names = connection.extract_statements(sql)[0].named_parameters
-    values = {MIN_RESULT_GROUP_SIZE_PARAMETER: 1, STRICT_GROUPS_PARAMETER: True} | values
+    values = {MIN_RESULT_GROUP_SIZE_PARAMETER: 1} | values
     return {name: values[name.lower()] for name in names}
 
 
@@ -150,9 +150,20 @@ class Alliance:
         return self.measure_staged_group_size(plan, values)
 
     def measure_staged_group_size(self, plan, values=None):
+        return self.run_group_check(plan, 2, values)["size"]
+
+    def run_group_check(self, plan, size_min, values=None):
         (query,) = plan.queries
-        sql = query.group_size_sql or f"SELECT min({GROUP_SIZE}) FROM ({query.measured_sql})"
-        return normalize_rows(fetch_table(self.escrow, sql, _get_bound_values(values))[1])[0][0]
+        values = _get_bound_values(values) | {MIN_GROUP_SIZE_PARAMETER: size_min}
+        (row,) = fetch_table(self.escrow, query.group_check_sql, values)[1].to_pylist()
+        return row
+
+    def find_group_failure(self, plan, size_min, values=None):
+        """Return "small", "repeated" or None for the staged `plan`."""
+        row = self.run_group_check(plan, size_min, values)
+        if row["size"] is not None and row["size"] < size_min:
+            return "small"
+        return "repeated" if (row["repetition_count"] or 0) > 1 else None
 
     def assert_matches_pooled(self, plan, sql, values=None, saved_steps=(), is_ordered=False):
         """Return the number of result rows."""
@@ -164,14 +175,10 @@ class Alliance:
         (query,) = plan.queries
         expected_columns, expected_table = fetch_table(self.pooled, sql, values)
         assert [c.name for c in query.columns] == [c.name for c in expected_columns]
-        outputs = [fetch_table(self.escrow, query.sql, values)]
-        if query.measured_sql:
-            columns, table = fetch_table(self.escrow, query.measured_sql, values)
-            outputs.append((columns[:-1], table.drop_columns(GROUP_SIZE)))
+        columns, table = fetch_table(self.escrow, query.sql, values)
         arrange = list if is_ordered else partial(sorted, key=repr)
-        for columns, table in outputs:
-            assert columns == expected_columns
-            assert arrange(normalize_rows(table)) == arrange(normalize_rows(expected_table))
+        assert columns == expected_columns
+        assert arrange(normalize_rows(table)) == arrange(normalize_rows(expected_table))
         return expected_table.num_rows
 
 

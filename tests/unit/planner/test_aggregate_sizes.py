@@ -55,13 +55,6 @@ def test_aggregate_that_returns_several_values_has_no_group_size(bank, name, ari
         except InvalidContractError:
             continue
         if value_count > 1:
-            assert (query.measured_sql, query.group_size_sql) == (None, None), sql
-        elif query.measured_sql or query.group_size_sql:
+            assert query.group_check_sql is None, sql
+        elif query.group_check_sql:
             assert bank.measure_group_size(plan) == ROW_COUNT, sql
-
-
-@pytest.mark.parametrize(
-    "call", ["min(n)", "arg_max(n, n)", "median(n)", "quantile_cont(n, 0.5)", "mode(n)", "max([n])"]
-)
-def test_aggregate_that_returns_one_value_has_the_size_of_its_group(bank, call):
-    assert bank.measure_group_size(bank.plan(f"SELECT {call} FROM bank_01.t")) == ROW_COUNT

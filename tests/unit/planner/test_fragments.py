@@ -145,7 +145,7 @@ def test_count_sql_counts_the_filtered_rows_of_an_aggregated_fragment(alliance):
     [
         ("count(*)", "", ("count(*)",), ()),
         ("kind, sum(amount)", "GROUP BY 1", ("sum(amount)", "count(*)"), ("kind",)),
-        ("_owner, max(src)", "GROUP BY 1", ("max(src)", "count(*)"), ()),
+        ("_owner, max(src)", "GROUP BY 1", ("max(src)",), ()),
         ("count(DISTINCT src)", "", ("count(*)",), ("src",)),
         ("paid_at::DATE, count(*)", "GROUP BY 1", ("count(*)",), ("CAST(paid_at AS DATE)",)),
         ("paid_at, count(*)", "GROUP BY 1", (), ()),

@@ -1,7 +1,9 @@
-"""What a rule may approve under an owner's limits, and what the escrow then checks.
+"""What needs no waiver under an owner's limits, and what the escrow then checks.
 
 bank_01 requests and receives the result. bank_02 sets `min_group_size` for `accounts`.
 """
+
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -56,7 +58,7 @@ def create_request(
     return replace(request, group_guard=GroupGuard(tables, uncounted, omits))
 
 
-def find_defect(banks, sql, **options):
+def find_violation(banks, sql, **options):
     request = create_request(banks, sql, **options)
     guard = request.group_guard
     parameters = create_parameters(VALUES)
@@ -65,21 +67,14 @@ def find_defect(banks, sql, **options):
     )
 
 
-def run_query(banks, sql, is_strict=True, **options):
+def run_query(banks, sql, **options):
     """Return the sorted result rows, or the check that fails."""
     plan = create_plan(create_request(banks, sql, **options))
     banks.stage(plan, VALUES)
     values = VALUES | {MIN_GROUP_SIZE_PARAMETER: SIZE_MIN}
     (query,) = plan.queries
-    assert query.group_checks
-    for check_sql in query.group_checks:
-        (row,) = fetch_table(banks.escrow, check_sql, values)[1].to_pylist()
-        size = row["strict_size" if is_strict else "size"]
-        if size is not None and size < SIZE_MIN:
-            return "small"
-        if is_strict and (row["repetition_count"] or 0) > 1:
-            return "repeated"
-    return list_rows(banks.escrow, query.sql, values)
+    failure = banks.find_group_failure(plan, SIZE_MIN, VALUES)
+    return failure or list_rows(banks.escrow, query.sql, values)
 
 
 def list_rows(connection, sql, values=VALUES):
@@ -114,7 +109,7 @@ def list_rows(connection, sql, values=VALUES):
     ],
 )
 def test_ordinary_query_is_proved_safe_and_returns_the_pooled_rows(banks, sql, subject):
-    assert find_defect(banks, sql, subject=subject) is None
+    assert find_violation(banks, sql, subject=subject) is None
     assert run_query(banks, sql, subject=subject) == list_rows(banks.pooled, sql)
 
 
@@ -168,7 +163,7 @@ UNSAFE_QUERIES = {
 
 @pytest.mark.parametrize("sql", UNSAFE_QUERIES)
 def test_other_query_is_not_proved_safe(banks, sql):
-    assert UNSAFE_QUERIES[sql] in find_defect(banks, sql)
+    assert UNSAFE_QUERIES[sql] in find_violation(banks, sql)
 
 
 SMALL_QUERIES = [
@@ -188,6 +183,7 @@ SMALL_QUERIES = [
     ),
     BY_REGION.format("", "ORDER BY 2 DESC LIMIT 1"),
     BY_REGION.format("", "HAVING count(DISTINCT id) >= 2"),
+    f"SELECT r FROM ({BY_REGION.format('', '')}) t(r, s) QUALIFY rank() OVER (ORDER BY s) > 1",
     "SELECT sum(bonus) FROM bank_02.accounts",
     f"SELECT channel, region, count(*) FROM {PAYMENTS} WHERE a.id = 7 GROUP BY ALL",
 ]
@@ -195,15 +191,14 @@ SMALL_QUERIES = [
 
 @pytest.mark.parametrize("sql", SMALL_QUERIES)
 def test_safe_form_over_a_small_group_is_refused(banks, sql):
-    assert find_defect(banks, sql) is None
-    assert run_query(banks, sql) == run_query(banks, sql, is_strict=False) == "small"
+    assert find_violation(banks, sql) is None
+    assert run_query(banks, sql) == "small"
 
 
 @pytest.mark.parametrize("sql", SMALL_QUERIES)
-def test_small_group_is_refused_in_a_form_that_an_officer_approves(banks, sql):
+def test_other_aggregate_over_a_small_group_needs_a_waiver(banks, sql):
     sql = sql.replace("sum(", "max(").replace("count(*)", "min(amount)")
-    assert find_defect(banks, sql) is not None
-    assert run_query(banks, sql, is_strict=False) == "small"
+    assert find_violation(banks, sql) is not None
 
 
 @pytest.mark.parametrize(
@@ -218,25 +213,24 @@ def test_small_group_is_refused_in_a_form_that_an_officer_approves(banks, sql):
         ),
     ],
 )
-def test_strict_groups_refuses_what_only_an_officer_may_approve(banks, sql, expected_failure):
-    assert find_defect(banks, sql) is None
+def test_sum_with_zeros_or_weights_is_refused(banks, sql, expected_failure):
+    assert find_violation(banks, sql) is None
     assert run_query(banks, sql) == expected_failure
-    assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
 
 
-@pytest.mark.parametrize("aggregate", ["sum", "max"])
+@pytest.mark.parametrize("aggregate", ["sum", "avg"])
 def test_recipient_that_is_an_owner_counts_only_its_own_rows(banks, aggregate):
     sql = f"SELECT {aggregate}(balance) FROM alliance.accounts WHERE id IN {{}}"
-    options = {"is_strict": False, "uncounted": tuple(STARTS)}
+    options = {"uncounted": tuple(STARTS)}
     assert run_query(banks, sql.format((7, *range(100, 140))), **options) == "small"
     sql = sql.format((*range(20), *range(100, 140)))
     assert run_query(banks, sql, **options) == list_rows(banks.pooled, sql)
 
 
-@pytest.mark.parametrize("aggregate", ["sum", "max"])
+@pytest.mark.parametrize("aggregate", ["sum", "avg"])
 def test_having_on_the_size_leaves_out_small_groups(banks, aggregate):
     sql = BY_REGION.replace("sum", aggregate).format("", "HAVING count(DISTINCT id) >= 10")
-    rows = run_query(banks, sql, is_strict=aggregate == "sum")
+    rows = run_query(banks, sql)
     assert rows == list_rows(banks.pooled, sql)
     assert [row[0] for row in rows] == ["north", "south"]
 
@@ -264,17 +258,9 @@ def test_omit_small_groups_drops_exactly_the_groups_that_would_be_refused(banks)
         "SELECT regr_avgy(balance, bonus) FROM bank_02.accounts",
         "SELECT arg_max(name, bonus) FROM bank_02.accounts",
         f"SELECT 1 FROM ({BY_REGION.format('', '')}) t(r, s) JOIN bank_02.lists ON s > 5000",
-        f"SELECT r FROM ({BY_REGION.format('', '')}) t(r, s) QUALIFY rank() OVER (ORDER BY s) > 1",
+        "SELECT sum(balance * (id = 7)::INT) FROM bank_02.accounts",
+        "SELECT arg_max(name, balance), max(balance) FROM bank_02.accounts",
         "SELECT name FROM bank_02.accounts WHERE id = 7 AND balance > 1e9",
-    ],
-)
-def test_officer_approved_query_counts_only_the_rows_behind_each_figure(banks, sql):
-    assert run_query(banks, sql, is_strict=False) == "small"
-
-
-@pytest.mark.parametrize(
-    "sql",
-    [
         "SELECT sum(balance) FILTER (id > 7), median(balance) FROM alliance.accounts",
         "SELECT avg(n) FROM (SELECT id, count(*) AS n FROM alliance.accounts GROUP BY id)",
         "SELECT _owner, max(balance) FROM alliance.accounts GROUP BY ROLLUP (_owner)",
@@ -282,5 +268,39 @@ def test_officer_approved_query_counts_only_the_rows_behind_each_figure(banks, s
         "SELECT (SELECT max(balance) FROM bank_02.accounts WHERE id > weight) FROM bank_03.lists",
     ],
 )
-def test_officer_approved_query_over_large_groups_returns_the_pooled_rows(banks, sql):
-    assert run_query(banks, sql, is_strict=False) == list_rows(banks.pooled, sql)
+def test_query_outside_the_safe_forms_has_no_check_and_returns_the_pooled_rows(banks, sql):
+    assert find_violation(banks, sql) is not None
+    plan = create_plan(create_request(banks, sql))
+    assert plan.queries[0].group_check_sql is None
+    banks.assert_matches_pooled(plan, sql, VALUES)
+
+
+def test_windows_and_subqueries_that_disclose_one_subject_need_a_waiver(banks):
+    statements = Path(__file__).with_name("disclosing_queries.sql").read_text().splitlines()
+    assert statements
+    for sql in statements:
+        assert find_violation(banks, sql) is not None, sql
+        assert create_plan(create_request(banks, sql)).queries[0].group_check_sql is None, sql
+
+
+def create_accounts(own_sql, other_sql):
+    sql = (
+        f"CREATE TABLE bank_01.accounts AS {own_sql}; CREATE TABLE bank_02.accounts AS {other_sql}"
+    )
+    return Alliance(("bank_01", "bank_02"), sql)
+
+
+@pytest.mark.parametrize("row_count", [1, SIZE_MIN, SIZE_MIN + 1])
+def test_null_subject_does_not_complete_a_group(row_count):
+    alliance = create_accounts(
+        "SELECT range AS id FROM range(100, 120)",
+        f"SELECT nullif(range, 0) AS id FROM range({row_count})",
+    )
+    outcome = run_query(alliance, "SELECT count(*) FROM alliance.accounts")
+    assert (outcome == "small") == (row_count <= SIZE_MIN)
+
+
+def test_column_named_row_id_is_not_the_row_id():
+    table_sql = "SELECT 1 AS _row_id FROM range(20)"
+    alliance = create_accounts(table_sql, table_sql)
+    assert run_query(alliance, "SELECT count(*) FROM bank_02.accounts", subject=None) == [(20,)]

@@ -1,3 +1,5 @@
+"""The check of a `min_group_size` that only the contract or an officer sets."""
+
 import pytest
 
 from tests.support.planner.execution import Alliance
@@ -21,7 +23,6 @@ EXPECTED_SIZES = {
     "SELECT count(*) FROM alliance.visits": (8, 5),
     "SELECT count(*) FROM alliance.visits WHERE cost > 1000": (0, 0),
     "SELECT DISTINCT region FROM alliance.visits": (3, 2),
-    "SELECT region, count(*) FROM alliance.visits GROUP BY ROLLUP (region)": (3, 2),
     f"{TOTALS} HAVING total < 180": (5, 2),
     f"{TOTALS} HAVING total > 1000": (None, None),
     f"{TOTALS} ORDER BY total LIMIT 1": (5, 2),
@@ -29,27 +30,11 @@ EXPECTED_SIZES = {
     # Repeating rows does not enlarge a group.
     "SELECT code, sum(cost) FROM alliance.visits JOIN alliance.regions USING (region) "
     "GROUP BY code": (3, 2),
-    "SELECT cost, count(*) FROM alliance.visits, (VALUES (1), (2), (3)) GROUP BY cost": (1, 1),
     "SELECT a.cost, sum(b.cost) FROM alliance.visits a, alliance.visits b GROUP BY 1": (1, 1),
-    "SELECT cost, count(*) FROM (SELECT cost, unnest([1, 2]) FROM alliance.visits) GROUP BY 1": (
-        1,
-        1,
-    ),
-    "SELECT cost, count(*) FROM (SELECT cost FROM alliance.visits UNION ALL "
-    "SELECT cost FROM bank_02.visits WHERE cost > 50) GROUP BY cost": (1, 1),
-    "SELECT region, count(*) FROM (FROM bank_01.visits UNION ALL FROM bank_02.visits) GROUP BY 1": (
-        3,
-        2,
-    ),
-    f"{TOTALS} UNION ALL SELECT 'one', sum(cost) FROM alliance.visits WHERE cost = 10": (1, 1),
-    # Nested aggregation and windows
-    f"SELECT avg(total) FROM ({PER_PERSON})": (5, 5),
-    f"SELECT max(total) FROM ({PER_PERSON})": (1, 1),
-    f"SELECT total, count(*) FROM ({TOTALS}) GROUP BY total": (3, 2),
+    # A window copies the value of a group that is not returned.
     f"SELECT lag(total) OVER (ORDER BY total DESC) AS x FROM ({TOTALS}) QUALIFY x > 0": (3, 2),
-    f"SELECT * FROM ({TOTALS}) WHERE region IN (SELECT region FROM alliance.regions)": (3, 2),
-    "SELECT (SELECT sum(cost) FROM alliance.visits v WHERE v.region = r.region) "
-    "FROM bank_01.regions r": (3, 2),
+    f"{TOTALS} ORDER BY total LIMIT 1 OFFSET 1": (3, 2),
+    f"SELECT * FROM ({TOTALS} ORDER BY total LIMIT 2) ORDER BY total DESC LIMIT 1": (3, 2),
 }
 
 
@@ -68,13 +53,7 @@ def test_group_size_is_the_smallest_group_behind_an_output_row(clinics, sql, has
 
 @pytest.mark.parametrize("sql", [f"{TOTALS} LIMIT 1", f"{TOTALS} ORDER BY total > 0 LIMIT 1"])
 def test_group_size_covers_whichever_group_passes_a_limit(clinics, sql):
-    separate = clinics.plan(sql.replace(" FROM ", ", count(DISTINCT (person, cost)) FROM ", 1))
-    assert separate.queries[0].group_size_sql
-    assert clinics.measure_group_size(separate) == 3
-    plan = clinics.plan(sql)
-    clinics.stage(plan)
-    (row,) = clinics.escrow.sql(plan.queries[0].measured_sql).fetchall()
-    assert row in [("north", 170, 5), ("south", 190, 3)]
+    assert clinics.measure_group_size(clinics.plan(sql)) == 3
 
 
 @pytest.mark.parametrize(
@@ -89,28 +68,23 @@ def test_group_size_covers_whichever_group_passes_a_limit(clinics, sql):
         "SELECT (SELECT count(*) + v.cost FROM alliance.visits w WHERE w.cost > v.cost) "
         "FROM alliance.visits v",
         "SELECT cost, count(*) FROM alliance.visits, range(9) GROUP BY cost",
+        "SELECT region, count(*) FROM alliance.visits GROUP BY ROLLUP (region)",
+        f"SELECT avg(total) FROM ({PER_PERSON})",
+        "SELECT region, count(*) FROM alliance.visits WHERE to_days(cost) > '1 month' GROUP BY 1",
     ],
 )
-def test_group_size_is_absent_unless_output_rows_are_provably_aggregates(clinics, sql):
+def test_only_a_safe_form_has_a_check(clinics, sql):
     (query,) = clinics.plan(sql).queries
-    assert (query.measured_sql, query.group_size_sql) == (None, None)
+    assert query.group_check_sql is None
 
 
-@pytest.mark.parametrize(
-    "output",
-    ["count(DISTINCT (person, cost))", "list_transform([sum(cost)], lambda total: total + 1)"],
-)
-def test_group_size_is_measured_if_an_output_has_no_sql_form(clinics, output):
+def test_group_size_is_measured_if_an_output_has_no_sql_form(clinics):
+    output = "list_transform([sum(cost)], lambda total: total + 1)"
     sql = f"SELECT region, {output} FROM alliance.visits GROUP BY region"
     plan = clinics.plan(sql, subjects={"visits": "person"})
     assert clinics.measure_group_size(plan) == 2
     clinics.assert_matches_pooled(plan, sql)
     assert clinics.measure_group_size(clinics.plan(f"{sql} LIMIT 1")) == 3
-
-
-def test_group_size_is_measured_behind_a_comparison_of_intervals(clinics):
-    sql = "SELECT region, count(*) FROM alliance.visits WHERE to_days(cost) > '1 month' GROUP BY 1"
-    assert clinics.measure_group_size(clinics.plan(sql)) == 2
 
 
 def test_subject_is_released_only_to_measure_groups(clinics):
@@ -122,13 +96,19 @@ def test_subject_is_released_only_to_measure_groups(clinics):
     assert plan.fragments[0].source_columns == ("cost",)
 
 
-@pytest.mark.parametrize(("subjects", "expected_size"), [(None, 3), ({"visits": "person"}, 2)])
-def test_reuse_plan_measures_groups_from_the_saved_step(clinics, subjects, expected_size):
+@pytest.mark.parametrize("subjects", [None, {"visits": "person"}])
+def test_plan_that_reuses_a_step_has_no_check(clinics, subjects):
     step = "SELECT code, cost FROM alliance.visits JOIN alliance.regions USING (region)"
     origin = clinics.plan(f"WITH s AS ({step}) FROM s", save=["s"], subjects=subjects)
-    clinics.stage(origin)
-    saved_step = clinics.read_relation(origin.steps[0].name)
     sql = f"SELECT code, sum(cost) FROM ({step}) GROUP BY code"
     plan = clinics.plan_reuse(sql, {}, [(origin.steps[0], {})], subjects=subjects)
-    assert plan.fragments == ()
-    assert clinics.measure_group_size(plan, {}, [saved_step]) == expected_size
+    assert (plan.fragments, plan.queries[0].group_check_sql) == ((), None)
+
+
+@pytest.mark.parametrize(
+    ("schema", "expected_failure"), [("alliance", "repeated"), ("bank_01", None)]
+)
+def test_join_must_not_repeat_a_summed_row(clinics, schema, expected_failure):
+    sql = f"SELECT sum(cost) FROM alliance.visits JOIN {schema}.regions USING (region)"
+    clinics.stage(plan := clinics.plan(sql))
+    assert clinics.find_group_failure(plan, 2) == expected_failure

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from consentry.ir.plan import GROUP_SIZE, GroupGuard
+from consentry.ir.plan import GroupGuard
 from consentry.planner.api import create_plan
 from tests.unit.planner.test_group_guards import banks, list_rows
 
@@ -27,11 +27,13 @@ QUERIES = [
 def test_omitted_groups_are_those_that_would_refuse_the_run(banks, sql, subjects):
     request = banks.create_request(sql, subjects=subjects)
     banks.stage(plan := create_plan(request))
-    kept_sql = f"SELECT * EXCLUDE {GROUP_SIZE} FROM ({plan.queries[0].measured_sql})"
-    expected = {
-        size: list_rows(banks.escrow, f"{kept_sql} WHERE {GROUP_SIZE} >= {size}")
-        for size in (1, 2, 6, 7, 21)
-    }
+    smallest_size = banks.measure_staged_group_size(plan)
+    all_rows = list_rows(banks.pooled, sql)
     banks.stage(plan := create_plan(replace(request, group_guard=GroupGuard((), (), True))))
-    for size, rows in expected.items():
-        assert list_rows(banks.escrow, plan.queries[0].sql, {"_min_group_size": size}) == rows
+    kept_rows, fewer_rows = (
+        list_rows(banks.escrow, plan.queries[0].sql, {"_min_group_size": size})
+        for size in (smallest_size, smallest_size + 1)
+    )
+    assert kept_rows == all_rows
+    assert set(fewer_rows) < set(all_rows)
+    assert banks.find_group_failure(plan, smallest_size + 1) != "small"

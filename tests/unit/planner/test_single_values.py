@@ -78,12 +78,8 @@ def get_outcome(banks, plan):
     (query,) = plan.queries
     banks.stage(plan, PARAMETERS)
     try:
-        for sql in query.group_checks:
-            (row,) = fetch_table(banks.escrow, sql, values)[1].to_pylist()
-            if row["strict_size"] is not None and row["strict_size"] < size_min:
-                return "small"
-            if (row["repetition_count"] or 0) > 1:
-                return "repeated"
+        if failure := banks.find_group_failure(plan, size_min, PARAMETERS):
+            return failure
         return sorted(normalize_rows(fetch_table(banks.escrow, query.sql, values)[1]), key=repr)
     except duckdb.Error:
         return "failed"

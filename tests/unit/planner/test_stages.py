@@ -12,7 +12,7 @@ from consentry.ir.plan import MIN_GROUP_SIZE_PARAMETER, GroupGuard
 from consentry.ir.stages import FragmentLayout, format_fragment_hash
 from consentry.model.errors import ConflictError
 from consentry.planner.api import create_plan, find_hash_keys
-from tests.support.planner.execution import Alliance, create_table, fetch_table
+from tests.support.planner.execution import Alliance, create_table
 from tests.support.planner.stage_execution import StageExecutor, plan_stages
 from tests.unit.planner.test_equivalence import QUERIES, VALUES
 
@@ -300,10 +300,8 @@ def test_second_pass_of_a_quantile_reads_few_values(skewed):
 @pytest.mark.parametrize(
     "sql",
     [
-        "SELECT kind, sum(amount) FROM alliance.payments GROUP BY 1",
+        "SELECT kind, count(amount) FROM alliance.payments GROUP BY 1",
         f"SELECT country, sum(amount) {PAID_ACCOUNTS} GROUP BY 1",
-        f"SELECT a.kind, count(*) {PAIRS} GROUP BY 1",
-        f"SELECT avg(n) FROM (SELECT src, count(*) AS n {PAID_ACCOUNTS} GROUP BY 1)",
         f"SELECT account, sum(amount) {PAID_ACCOUNTS} GROUP BY 1 ORDER BY 2, 1 LIMIT 3",
     ],
 )
@@ -316,17 +314,11 @@ def test_stages_measure_the_same_group_sizes(alliance, sql, subjects, account_by
     alliance.assert_staged_matches_pooled(final, sql)
     assert alliance.measure_staged_group_size(final) == expected_size
 
-    def run_checks(plan):
-        values = {MIN_GROUP_SIZE_PARAMETER: 2}
-        checks = plan.queries[0].group_checks
-        return [fetch_table(alliance.escrow, check, values)[1].to_pylist() for check in checks]
-
     tables = tuple((table.owner, table.table) for table in request.tables)
     request = replace(request, group_guard=GroupGuard(tables, ("bank_01",)))
     alliance.stage(plan := create_plan(request))
-    expected_checks = run_checks(plan)
-    assert expected_checks
-    assert run_checks(run_stages(alliance, request, **options).final) == expected_checks
+    expected = alliance.run_group_check(plan, 2)
+    assert alliance.run_group_check(run_stages(alliance, request, **options).final, 2) == expected
 
 
 @pytest.mark.parametrize("seed", range(4))

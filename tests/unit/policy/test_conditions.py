@@ -18,9 +18,9 @@ UUID = "aaaaaaaa-0000-4000-8000-000000000000"
 RULE = {"name": "all", "when": "true", "action": "approve"}
 
 
-def evaluate_policy(contract, *form_defect, **fields):
+def evaluate_policy(contract, *violation, **fields):
     policy = parse_policy({"trusted_escrows": ["*"], **fields})
-    return evaluate_contract(contract, "bank_02", policy, *form_defect)
+    return evaluate_contract(contract, "bank_02", policy, *violation)
 
 
 def test_template_keeps_the_conditions_of_the_first_matching_rule():
@@ -28,17 +28,20 @@ def test_template_keeps_the_conditions_of_the_first_matching_rule():
         create_contract(group_guard=GUARD),
         "it uses max",
         rules=[RULE | {"conditions": {"max_result_rows": 10, "min_group_size": 5}}],
-        templates=[TEMPLATE | {"conditions": {"post": ["SELECT true"]}}],
+        templates=[TEMPLATE | {"conditions": {"post": ["SELECT true"]}, "waive_group_size": True}],
     )
     assert (evaluation.action, evaluation.rule) == ("approve", "reviewed")
-    assert evaluation.conditions == Conditions(10, 5, post=("SELECT true",))
+    assert evaluation.conditions == Conditions(10, post=("SELECT true",))
 
 
 @pytest.mark.parametrize(("size", "expected_action"), [(None, "approve"), (5, "review")])
 def test_template_under_a_group_size_admits_no_precondition_of_the_requester(size, expected_action):
     contract = create_contract(group_guard=GUARD, conditions=Conditions(pre=("true",)))
     tables = {"transactions": {"min_group_size": size}}
-    assert evaluate_policy(contract, tables=tables, templates=[TEMPLATE]).action == expected_action
+    assert (
+        evaluate_policy(contract, None, tables=tables, templates=[TEMPLATE]).action
+        == expected_action
+    )
 
 
 @pytest.mark.parametrize("own_subject", [None, "amount"])

@@ -54,7 +54,7 @@ def test_rule_sees_the_own_keys_and_their_receivers():
 def test_table_limits_of_the_source_bind_its_officers(limits):
     policy = create_policy(tables={"transactions": limits})
     assert evaluate_review(CONTRACT, "bank_02", policy).reason == "policy_violation"
-    assert evaluate_review(CONTRACT, "bank_03", policy).action == "approve"
+    assert evaluate_review(CONTRACT, "bank_03", policy, None).action == "approve"
 
 
 def test_description_names_the_keys_and_their_receivers():

@@ -8,6 +8,7 @@ APPROVE_ALL = {"name": "all", "when": "true", "action": "approve"}
 LIMITED = APPROVE | {"conditions": {"max_result_rows": 10}}
 REJECT = {"name": "blocked", "when": '"bank_09" in contract.recipients', "action": "reject"}
 REVIEW = {"name": "large", "when": "contract.max_runs > 1", "action": "review"}
+WAIVING = {"name": "totals", "hash": "0" * 64, "waive_group_size": True}
 
 
 def create_table(table="accounts", **limits):
@@ -41,6 +42,8 @@ def find_changes(old, new):
         ({"rules": [APPROVE]}, {"rules": [APPROVE | {"action": "review"}]}),
         ({"rules": [LIMITED]}, {"rules": [APPROVE | {"action": "reject"}]}),
         ({"rules": [APPROVE | {"allow_join_keys": True}]}, {"rules": [APPROVE]}),
+        ({}, {"allow_group_size_waiver": False}),
+        ({"templates": [WAIVING]}, create_template()),
         (create_template(), {}),
         (create_template(), create_template(days={"max": 30})),
         (create_template(days={"max": 30}), create_template(days={"min": 1, "max": 7})),
@@ -71,6 +74,11 @@ def test_only_the_change_to_the_looser_policy_is_a_loosening(loose, strict):
 )
 def test_rule_change_with_an_indirect_effect_is_a_loosening(old, new):
     assert find_changes({"rules": old}, {"rules": new}) != []
+
+
+def test_removal_of_a_template_that_hides_a_waiver_is_a_loosening():
+    plain = {"name": "plain", "hash": WAIVING["hash"]}
+    assert find_changes({"templates": [plain, WAIVING]}, {"templates": [WAIVING]}) != []
 
 
 def test_subject_that_may_not_leave_is_a_loosening():

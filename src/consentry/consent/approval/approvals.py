@@ -228,7 +228,8 @@ class Approvals:
         if assessment.revoked_scope is not None:
             raise create_revoked_error(member, assessment.revoked_scope)
         evaluation = assessment.evaluation
-        decision = ExpectedDecision(member, evaluation.action, evaluation.message)
+        needs_waiver = evaluation.group_size_waiver is not None
+        decision = ExpectedDecision(member, evaluation.action, evaluation.message, needs_waiver)
         if evaluation.action != "approve":
             return DecisionPreview(decision)
         pin = self._create_pin(entry.contract, "", await self._list_tables(entry.contract))

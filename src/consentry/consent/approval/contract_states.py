@@ -15,7 +15,6 @@ from consentry.protocol.approving import get_guard_keys
 from consentry.wire.records import (
     DecisionRecord,
     ReviewRecord,
-    ScopeGeneration,
     ScopeRecord,
     get_sequence_key,
 )
@@ -28,7 +27,7 @@ class ContractStatus(Struct, frozen=True):
     decision: DecisionRecord | None = None  # The latest one
     decided_by: tuple[str, ...] = ()  # The authors of the first decision
     revoked_by: str | None = None
-    scopes: tuple[ScopeGeneration, ...] = ()  # Without a decision: those of an approval made now
+    proposal: DecisionRecord | None = None  # Without a decision: what officers would approve now
 
 
 _WITHDRAWN = ContractStatus(
@@ -53,7 +52,7 @@ class ContractStates:
         if decision is None:
             assessment = await self._decisions.assess_contract(entry, is_by_officer=True)
             status = await self._describe_undecided(entry, assessment, review)
-            status = replace(status, scopes=assessment.proposal.scopes)
+            status = replace(status, proposal=assessment.proposal)
         else:
             status = await self._describe_decided(entry, decision)
         is_expired = resources.environment.get_time() >= entry.contract.expires_at

@@ -1,6 +1,6 @@
 """A member's decision on a contract: evaluation, recording and re-evaluation."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -18,11 +18,13 @@ from consentry.model.errors import UnavailableError
 from consentry.policy.document import Policy, Template
 from consentry.policy.evaluation import (
     EVALUATION_VERSION,
+    SAFE_FORM_VERSION,
     Evaluation,
     add_officer_conditions,
     evaluate_contract,
     evaluate_review,
 )
+from consentry.policy.guards import create_form_request
 from consentry.policy.retention import iter_terms
 from consentry.protocol.approving import check_approved, get_coverage_end, renew_approval
 from consentry.wire.consent import MEMBER_SCOPE_KINDS, Scope, get_origin_id
@@ -42,7 +44,6 @@ from consentry.wire.records import (
     get_sequence_key,
     get_sequence_number,
 )
-from consentry.wire.retention import RetentionTerm
 
 RENEWAL_GROUP = "renewal"
 _DAY_SECONDS = 86400.0
@@ -94,7 +95,7 @@ class Decisions:
             # The scopes depend on the evaluation, so the read confirms the policy afterwards.
             known = self._policies.get_known_policy()
             if is_by_officer:
-                evaluation = evaluate_review(entry.contract, member, known.policy)
+                evaluation = await self.evaluate_for_officer(entry.contract, known.policy)
             else:
                 evaluation = await self.evaluate_rules(entry.contract, known.policy)
             if escrows := tuple(name for name in evaluation.escrows if name not in omitted_escrows):
@@ -150,6 +151,7 @@ class Decisions:
             void_number=get_sequence_number(get_next_void_key(records.get(VOID_PREFIX))),
             evaluation_version=EVALUATION_VERSION,
             retention=tuple(terms),
+            group_size_waiver=evaluation.group_size_waiver,
         )
         return Assessment(
             evaluation,
@@ -159,22 +161,49 @@ class Decisions:
             decision,
         )
 
-    async def preview_retention(self, entry: SignedContract) -> tuple[RetentionTerm, ...]:
-        """Return the terms that an officer's approval would state."""
-        record = self._resources.ledger.get_last_local(POLICY_PREFIX)
-        if not self._policies.get_known_policy(record).policy.retained_inputs:
-            return ()
-        return (await self.assess_contract(entry, is_by_officer=True)).proposal.retention
+    async def find_violation(self, contract: Contract, policy: Policy) -> str | None:
+        """Return why a `min_group_size` of this member cannot be enforced on `contract`."""
+        request = create_form_request(
+            contract, self._resources.member, policy, has_min_group_size=True
+        )
+        assert request is not None
+        return await self._resources.engine.find_aggregation_violation(request)
+
+    async def check_earlier_size(
+        self, contract: Contract, policy: Policy, approval: DecisionRecord, proposal: DecisionRecord
+    ) -> DecisionRecord:
+        """Return `proposal`, or a refusal if `approval` has a size that cannot be enforced."""
+        if (
+            proposal.is_approved
+            and approval.evaluation_version < SAFE_FORM_VERSION
+            and not approval.conditions.allows_single_values
+            and (violation := await self.find_violation(contract, policy))
+        ):
+            message = (
+                "it was approved with a min_group_size, and now needs a waiver. The query is not "
+                f"in a safe form, because {violation}"
+            )
+            return replace(proposal, is_approved=False, message=message)
+        return proposal
+
+    async def _evaluate_with_form(
+        self, evaluate: Callable[..., Evaluation], contract: Contract, policy: Policy
+    ) -> Evaluation:
+        member, engine = self._resources.member, self._resources.engine
+        evaluation = evaluate(contract, member, policy)
+        if evaluation.form_request is None:
+            return evaluation
+        violation = await engine.find_aggregation_violation(evaluation.form_request)
+        return evaluate(contract, member, policy, violation)
+
+    async def evaluate_for_officer(self, contract: Contract, policy: Policy) -> Evaluation:
+        """Like `evaluate_review`, with the planner's proof of form if a limit needs one."""
+        return await self._evaluate_with_form(evaluate_review, contract, policy)
 
     async def evaluate_rules(self, contract: Contract, policy: Policy) -> Evaluation:
-        """Like `evaluate_contract`, with the planner's proof of form if a rule needs one."""
+        """Like `evaluate_contract`, with the planner's proof of form if a limit needs one."""
         member = self._resources.member
-        evaluation = evaluate_contract(contract, member, policy)
-        if evaluation.form_request is not None:
-            form_defect = await self._resources.engine.find_aggregation_violation(
-                evaluation.form_request
-            )
-            evaluation = evaluate_contract(contract, member, policy, form_defect)
+        evaluation = await self._evaluate_with_form(evaluate_contract, contract, policy)
         is_by_hash = evaluation.action == "approve" and any(
             isinstance(entry, Template) or "template_hash" in entry.when
             for entry in policy.entries
@@ -364,4 +393,7 @@ class Decisions:
         proposal = assessment.proposal
         if not proposal.is_approved:
             proposal = replace(proposal, message=note + proposal.message)
+        proposal = await self.check_earlier_size(
+            entry.contract, assessment.policy, decision, proposal
+        )
         return renew_approval(member, decision, proposal, assessment.revoked_scope)

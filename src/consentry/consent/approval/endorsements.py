@@ -12,6 +12,7 @@ from consentry.protocol.approving import is_endorsement_current
 from consentry.wire.contract import Contract
 from consentry.wire.records import (
     AUDIT_TOPIC,
+    DecisionRecord,
     EndorsementRecord,
     ScopeGeneration,
     get_scope_prefix,
@@ -59,12 +60,16 @@ async def list_endorsers(
     resources: Resources,
     contract: Contract,
     endorsements: Sequence[EndorsementRecord],
-    scopes: Sequence[ScopeGeneration],
+    proposal: DecisionRecord,
 ) -> tuple[str, ...]:
-    """P2: omit the officer of an endorsement that is revoked by a scope outside `scopes`.
+    """Return the officers who have endorsed `proposal`, including its waiver.
 
-    The guard of the decision covers `scopes` themselves.
+    P2: omit an endorsement that is revoked by a scope outside those of `proposal`, which the guard
+    of the decision covers.
     """
+    scopes = proposal.scopes
+    if (waiver := proposal.group_size_waiver) is not None:
+        endorsements = [item for item in endorsements if waiver.is_within(item.group_size_waiver)]
 
     def list_revocation_keys(endorsement: EndorsementRecord) -> list[str]:
         named = {item.scope for item in endorsement.scopes}

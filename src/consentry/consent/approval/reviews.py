@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from consentry.consent.approval.approvals import REVIEW_GROUP, get_review_prefix
 from consentry.consent.approval.contract_states import ContractStates
-from consentry.consent.approval.decisions import Decisions
+from consentry.consent.approval.decisions import Assessment, Decisions
 from consentry.consent.approval.endorsements import (
     get_endorsement_key,
     list_endorsements,
@@ -20,9 +20,14 @@ from consentry.consent.approval.endorsements import (
 from consentry.consent.approval.validity import Validity
 from consentry.consent.contracts import Contracts, SignedContract, get_contract_key
 from consentry.consent.notifications import notify_requester
-from consentry.consent.refusals import check_expiry
+from consentry.consent.refusals import check_expiry, create_unsafe_form_error
 from consentry.consent.resources import Resources
-from consentry.contracts.description import describe_flows, describe_terms, summarize_contract
+from consentry.contracts.description import (
+    describe_flows,
+    describe_terms,
+    describe_waiver,
+    summarize_contract,
+)
 from consentry.contracts.hashes import get_function_hash, get_template_hash
 from consentry.ledger.intents import Write
 from consentry.ledger.interface import Record
@@ -169,19 +174,23 @@ class Reviews:
         contract_id: str,
         conditions: Conditions | None = None,
         outcome: RequestOutcome = UNRECORDED,
+        *,
+        waive_group_size: bool = False,
     ) -> ContractInfo:
         user.require_role("officer")
         resources = self._resources
         conditions = conditions or Conditions()
         check_result = await outcome.decide_checks(
-            partial(self._check_approval, user, contract_id, conditions), CheckResult
+            partial(self._check_approval, user, contract_id, conditions, waive_group_size),
+            CheckResult,
         )
         with _retry_if_not_found():
             entry = await self._contracts.get_contract(contract_id)
             decision = check_result.decision
             scopes, untrusted_scopes = decision.scopes, check_result.untrusted_scopes
+            waiver = decision.group_size_waiver if waive_group_size else None
             own_endorsement = EndorsementRecord(
-                user.name, conditions, scopes, decision.policy_version, untrusted_scopes
+                user.name, conditions, scopes, decision.policy_version, untrusted_scopes, waiver
             )
             if check_result.is_recorded:
                 if user.name not in decision.officers:
@@ -190,10 +199,11 @@ class Reviews:
                     closure = resources.create_closure(key)
                     await self._endorse(contract_id, key, own_endorsement, outcome, closure)
                 return await self._describe(contract_id)
-            key = get_endorsement_key(contract_id, user.name, (scopes, untrusted_scopes))
+            identity = (scopes, untrusted_scopes, waiver) if waiver else (scopes, untrusted_scopes)
+            key = get_endorsement_key(contract_id, user.name, identity)
             await self._endorse(contract_id, key, own_endorsement, outcome)
             endorsements = await list_endorsements(resources, contract_id, scopes)
-            officers = await list_endorsers(resources, entry.contract, endorsements, scopes)
+            officers = await list_endorsers(resources, entry.contract, endorsements, decision)
             proposal = None
             if len(officers) >= check_result.required_officers:
                 for endorsement in endorsements:
@@ -240,7 +250,7 @@ class Reviews:
             return await self._describe(contract_id)
 
     async def _check_approval(
-        self, user: User, contract_id: str, conditions: Conditions
+        self, user: User, contract_id: str, conditions: Conditions, waive_group_size: bool
     ) -> CheckResult:
         resources, member = self._resources, self._resources.member
         entry = await self._get_reviewable_contract(contract_id)
@@ -262,12 +272,27 @@ class Reviews:
             raise create_revoked_error(member, assessment.revoked_scope)
         check_approved(member, assessment.proposal)
         await self._contracts.plans.check_new_contract(entry.contract_id, contract)
+        await self._check_group_size(contract, assessment, conditions, waive_group_size)
         scopes = {item.scope for item in assessment.proposal.scopes}
         return CheckResult(
             assessment.proposal,
             required_officers=assessment.policy.required_officers,
             untrusted_scopes=tuple(item for item in generations if item.scope not in scopes),
         )
+
+    async def _check_group_size(
+        self, contract: Contract, assessment: Assessment, added: Conditions, waive_group_size: bool
+    ) -> None:
+        """Refuse an approval whose officer may expect a `min_group_size` that nothing enforces."""
+        if (waiver := assessment.proposal.group_size_waiver) and not waive_group_size:
+            raise InvalidContractError(
+                f"{describe_waiver(self._resources.member, waiver, is_given=False)} To give it, "
+                "approve with waive_group_size (--waive-group-size on the command line)."
+            )
+        if not added.allows_single_values and (
+            violation := await self._decisions.find_violation(contract, assessment.policy)
+        ):
+            raise create_unsafe_form_error(added, violation)
 
     async def _check_decision(
         self,
@@ -382,16 +407,16 @@ class Reviews:
         status = await self._states.get_status(entry)
         decided_by = status.decided_by
         conditions = status.decision.conditions if status.decision else Conditions()
-        if status.decision is None:
-            endorsements = await list_endorsements(self._resources, contract_id, status.scopes)
-            decided_by = await list_endorsers(
-                self._resources, contract, endorsements, status.scopes
-            )
+        if (proposal := status.proposal) is not None:
+            endorsements = await list_endorsements(self._resources, contract_id, proposal.scopes)
+            decided_by = await list_endorsers(self._resources, contract, endorsements, proposal)
             for endorsement in endorsements:
                 conditions = conditions.merge(endorsement.conditions)
-        terms = status.decision.retention if status.decision else ()
-        if status.state == "pending":
-            terms = await self._decisions.preview_retention(entry)
+        member, summary = self._resources.member, list(summarize_contract(contract))
+        approval = status.proposal if status.state == "pending" else status.decision
+        summary += describe_terms(contract, member, approval.retention if approval else ())
+        if waiver := approval.group_size_waiver if approval else None:
+            summary.append(describe_waiver(member, waiver, is_given=status.decision is not None))
         return ContractInfo(
             contract_id=contract_id,
             title=contract.title,
@@ -404,10 +429,8 @@ class Reviews:
             message=status.message,
             conditions=conditions,
             flows=describe_flows(contract),
-            summary=(
-                *summarize_contract(contract),
-                *describe_terms(contract, self._resources.member, terms),
-            ),
+            summary=tuple(summary),
+            group_size_waiver=waiver,
             template_hash=get_template_hash(contract),
             function_hash=get_function_hash(contract),
             contract=contract,

@@ -26,7 +26,7 @@ from consentry.ledger.interface import Ledger
 from consentry.model.encoding import decode
 from consentry.model.errors import ErrorInfo, NotFoundError, RefusalReason, RefusedError
 from consentry.policy.document import Policy
-from consentry.policy.evaluation import Evaluation, evaluate_review
+from consentry.policy.evaluation import Evaluation
 from consentry.protocol.approving import (
     check_approved,
     check_unexpired,
@@ -104,7 +104,7 @@ class Validity:
         """Return the decision that would follow `approval` at its next use under `policy`."""
         member = self._resources.member
         if len(approval.officers) >= policy.required_officers:
-            evaluation = evaluate_review(contract, member, policy)
+            evaluation = await self._decisions.evaluate_for_officer(contract, policy)
         else:
             evaluation = await self._decisions.evaluate_rules(contract, policy)
         proposal = DecisionRecord(
@@ -114,7 +114,10 @@ class Validity:
             reason=evaluation.reason,
             conditions=evaluation.conditions,
             escrows=evaluation.escrows,
+            rule=evaluation.rule,
+            group_size_waiver=evaluation.group_size_waiver,
         )
+        proposal = await self._decisions.check_earlier_size(contract, policy, approval, proposal)
         return renew_approval(
             member, approval, proposal, self._find_revoked_rule(approval, evaluation)
         )

@@ -9,6 +9,7 @@ import msgspec
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.encoding import decode
 from consentry.wire.consent import DeletionReceipt
+from consentry.wire.contract import GroupSizeWaiver
 from consentry.wire.records import (
     POLICY_PREFIX,
     TARGET_SIZE_PREFIX,
@@ -59,15 +60,22 @@ def get_key_prefix(kind: str) -> str:
     return next((prefix for prefix, kinds, _ in _READERS if kind in kinds), "event/")
 
 
+def _describe_waiver(waiver: GroupSizeWaiver | None) -> _Fields:
+    if waiver is None:
+        return {}
+    return {"waive_group_size": True, "group_size_waiver": msgspec.to_builtins(waiver)}
+
+
 def _read_endorsement(record: Record) -> _Fields:
     endorsement = decode(record.value, EndorsementRecord)
     details = {"conditions": msgspec.to_builtins(endorsement.conditions)}
+    details |= _describe_waiver(endorsement.group_size_waiver)
     return {"kind": "endorsement", "user": endorsement.user, "details": details}
 
 
 def _read_decision(record: Record) -> _Fields:
     decision = decode(record.value, DecisionRecord)
-    details = msgspec.to_builtins(decision)
+    details = msgspec.to_builtins(decision) | _describe_waiver(decision.group_size_waiver)
     for internal_name in ("is_approved", "scopes", "void_number"):
         details.pop(internal_name, None)
     is_reevaluation = get_sequence_number(record.key) > 0  # Automatic, so it has no user

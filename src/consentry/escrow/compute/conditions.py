@@ -7,9 +7,8 @@ import pyarrow
 
 from consentry.escrow.compute.session import Batches, Session, translate_error
 from consentry.escrow.store.result_format import ResultSink
-from consentry.ir.plan import GROUP_SIZE, Query
+from consentry.ir.plan import Query
 from consentry.model.errors import RefusalReason, RefusedError
-from consentry.model.sql import quote_identifier
 from consentry.wire.contract import Conditions
 from consentry.workers.messages import ObjectFile, ObjectSummary
 
@@ -17,47 +16,30 @@ _QUOTED_LENGTH_MAX = 5000
 
 
 def run_group_checks(session: Session, queries: Iterable[Query], conditions: Conditions) -> None:
-    """Enforce the owners' `min_group_size`. This must precede all other SQL of the contract."""
+    """Enforce `min_group_size`. This must precede all other SQL of the contract."""
     if conditions.min_group_size is None or conditions.allows_single_values:
         return
     for query in queries:
-        for sql in query.group_checks:
-            _run_group_check(session, sql, conditions.min_group_size, conditions.strict_groups)
+        if query.group_check_sql is None:
+            raise _create_refusal(
+                f"min_group_size={conditions.min_group_size} cannot be enforced, because "
+                f"{query.name} is not in a safe form"
+            )
+        _run_group_check(session, query.group_check_sql, conditions.min_group_size)
 
 
-def check_group_size(session: Session, query: Query, conditions: Conditions) -> str:
-    """Return the SQL that reads the checked output of `query`, after `run_group_checks`."""
-    if conditions.min_group_size is None or conditions.allows_single_values or query.group_checks:
-        return query.sql
-    output_sql = query.sql
-    # Without a measurement, every output row is a group of 1.
-    sql = query.group_size_sql or f"SELECT 1 FROM (\n{query.sql}\n) LIMIT 1"
-    if query.measured_sql is not None:
-        name = f"_measured_{query.name}"
-        session.create_table(name, query.measured_sql)
-        sql = f"SELECT min({GROUP_SIZE}) FROM {quote_identifier(name)}"
-        columns = (f"#{i} AS {quote_identifier(c.name)}" for i, c in enumerate(query.columns, 1))
-        output_sql = f"SELECT {', '.join(columns)} FROM {quote_identifier(name)}"
-    sizes = session.open_reader(sql).read_all().column(0).to_pylist()
-    if any(size is not None and size < conditions.min_group_size for size in sizes):
-        raise _create_refusal(
-            f"an output row is based on fewer than min_group_size={conditions.min_group_size} "
-            "rows or subjects; aggregate over larger groups"
-        )
-    return output_sql
-
-
-def _run_group_check(session: Session, sql: str, size_min: int, is_strict: bool) -> None:
+def _run_group_check(session: Session, sql: str, size_min: int) -> None:
     (row,) = session.open_reader(sql).read_all().to_pylist()
-    size = row["strict_size" if is_strict else "size"]
+    size = row["size"]
     # One message for every cause, so that it says nothing about the values of a small group.
     if size is not None and size < size_min:
         raise _create_refusal(
-            f"a group has fewer than min_group_size={size_min} rows or subjects before HAVING and "
-            "LIMIT. NULL values, sums of mostly zeros and the rows of the requester and recipients "
-            "do not count. Aggregate over larger groups, or set omit_small_groups: true"
+            f"a group has fewer than min_group_size={size_min} rows or subjects. A policy's limit "
+            "applies before HAVING and LIMIT, and does not count NULL values, sums of mostly zeros "
+            "or the rows of the requester and recipients. Aggregate over larger groups, or set "
+            "omit_small_groups: true"
         )
-    if is_strict and (row["repetition_count"] or 0) > 1:
+    if (row["repetition_count"] or 0) > 1:
         raise _create_refusal(
             "a join repeats a row whose value the query aggregates, which gives that row a weight. "
             "Join on a unique key of the other table, or filter with IN (SELECT ...)"

@@ -11,7 +11,6 @@ import pyarrow
 
 from consentry.columnar.validation import validate_batch
 from consentry.escrow.compute.conditions import (
-    check_group_size,
     check_postconditions,
     run_group_checks,
     write_result,
@@ -38,7 +37,6 @@ from consentry.streams.codec.value_checks import check_values
 from consentry.streams.key_lists import create_join_keys, format_key_list_sql
 from consentry.wire.contract import (
     MIN_RESULT_GROUP_SIZE_PARAMETER,
-    STRICT_GROUPS_PARAMETER,
     Conditions,
 )
 from consentry.workers import database, sandbox
@@ -79,7 +77,7 @@ def compute_result(
     """Return the summaries of the result and of the saved steps."""
     query = _get_result_query(request)
     with _open_job(request) as (session, steps):
-        sql = check_group_size(session, query, request.conditions)
+        sql = query.sql
         if request.conditions.post:
             names = deduplicate_names([column.name for column in query.columns])
             session.create_table("result", sql, names)
@@ -109,10 +107,8 @@ def export_queries(
     writers = {name: ChecksumWriter(file) for name, file in files.items()}
     with _open_job(request) as (session, steps):
         for query in request.plan.queries:
-            # A function can return any row that it reads, so its inputs must meet the group size.
-            sql = check_group_size(session, query, request.conditions)
             with (
-                session.export_query(sql, query.columns) as (schema, batches),
+                session.export_query(query.sql, query.columns) as (schema, batches),
                 io.BufferedWriter(writers[query.name]) as sink,
                 pyarrow.ipc.new_stream(sink, schema) as writer,
             ):
@@ -177,7 +173,6 @@ def open_job_session(
     parameters = database.get_parameter_values(request.parameters) | {
         MIN_GROUP_SIZE_PARAMETER: request.conditions.min_group_size or 1,
         MIN_RESULT_GROUP_SIZE_PARAMETER: request.conditions.min_result_group_size,
-        STRICT_GROUPS_PARAMETER: request.conditions.strict_groups,
         **values,
     }
     thread_count = _choose_thread_count(_estimate_row_count(request), request.memory_bytes)

@@ -94,7 +94,7 @@ class _Source:
                 saved_id = self.snapshots.get(member, {}).get(table)
                 if saved_id is None or snapshots.get(member, {}).get(table) != saved_id:
                     return False
-        return all(
+        return contract.conditions.allows_single_values and all(
             set(origin.approvers) <= set(contract.approvers) and origin.terms.admits(contract)
             for origin in self.origins
         )

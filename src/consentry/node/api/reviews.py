@@ -39,13 +39,17 @@ async def get_contract(call: Call, contract_id: str) -> ContractInfo:
 
 @router.route("POST", "/v1/contracts/{contract_id}/approve")
 async def approve_contract(call: Call, contract_id: str, body: ApproveRequest) -> ContractInfo:
-    """Approve a contract, optionally with additional conditions."""
+    """Approve a contract, optionally with additional conditions or a waiver of min_group_size."""
     contract_id = await resolve_contract_id(call, contract_id)
     check_conditions("conditions", body.conditions)
     identity = body.idempotency_key, call.user.name, contract_id, body.conditions
     check_review_request(call.context.ledger, identity)
     return await call.context.services.reviews.approve(
-        call.user, contract_id, body.conditions, call.outcome
+        call.user,
+        contract_id,
+        body.conditions,
+        call.outcome,
+        waive_group_size=body.waive_group_size,
     )
 
 

@@ -16,6 +16,7 @@ from consentry.ir.expressions import (
 PartialStore = Callable[[Expression], Expression]
 
 ROW_COUNT = create_generated("BIGINT", "count(*)")
+DISTINCT_COUNT_TEMPLATE = "count(DISTINCT {})"
 
 _SUMMABLE_INTEGER_TYPES = INTEGER_TYPES[:-2]
 _SELF_MERGING_AGGREGATES = ("min", "max", "any_value", "bool_and", "bool_or", "bit_and", "bit_or")
@@ -27,6 +28,10 @@ _DECIMAL_PATTERN = re.compile(r"DECIMAL\((\d+),(\d+)\)")
 
 def is_distinct_call(call: Expression) -> bool:
     return call.children[CallClause.ARGUMENTS].name.startswith("DISTINCT")
+
+
+def restrict_value(value: Expression, condition: Expression) -> Expression:
+    return create_generated(value.type, "CASE WHEN {} THEN {} END", condition, value)
 
 
 def merge_counts(call: Expression, store: PartialStore) -> Expression:

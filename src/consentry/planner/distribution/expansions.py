@@ -43,7 +43,7 @@ from consentry.planner.distribution.recursions import unroll_recursion
 
 def trace_statements(root: Relation) -> dict[Relation, Demand]:
     """Return the demand on each relation. The inputs of `root` are the statements of a plan."""
-    # A step also saves its hidden columns, by which a later run measures groups.
+    # A step also saves the columns that no statement reads.
     steps = (item.inputs[0] for item in list_relations([root]) if isinstance(item, Saved))
     outputs = (*root.inputs, *steps)
     return trace_columns({item: demand_columns(range(len(item.types))) for item in outputs})

@@ -16,7 +16,6 @@ from consentry.ir.expressions import (
     iter_subexpressions,
 )
 from consentry.ir.plan import (
-    GROUP_SIZE,
     STAGED_ROW_ID,
     Column,
     Fragment,
@@ -55,7 +54,7 @@ from consentry.planner.analysis.join_cycles import has_join_cycle
 from consentry.planner.distribution.assembly import Assembler, format_key, format_statement
 from consentry.planner.distribution.estimates import RowEstimator, estimate_row_bytes
 from consentry.planner.distribution.expansions import expand_operators
-from consentry.planner.distribution.guarded_queries import project_groupings
+from consentry.planner.distribution.guarded_queries import project_grouping
 from consentry.planner.distribution.keys import get_partition_keys, trace_keys
 from consentry.planner.distribution.partitionings import HashKeys
 from consentry.planner.distribution.placement import FragmentFacts, PlacementSearch
@@ -66,7 +65,6 @@ from consentry.planner.distribution.saved_steps import (
 )
 from consentry.planner.planning import Draft, Planner, match_steps
 from consentry.planner.privacy.group_checks import CHECK_COLUMN_NAMES
-from consentry.planner.privacy.group_sizes import append_size
 from consentry.planner.rewrites.equivalences import simplify_row_counts
 from consentry.planner.rewrites.join_order import order_joins
 
@@ -249,35 +247,28 @@ def _create_stage_plan(request: StageRequest) -> StagePlan:
 
 
 def _list_statements(draft: Draft, request: StageRequest) -> tuple[Relation, ...]:
-    """Return what the last stage evaluates for `draft`: its query, or its groups and checks."""
-    if not draft.has_generated_steps or (request.measures_groups and draft.has_size_query):
-        raise UnsupportedError("a step or a measured query has no generated SQL")
-    column_count = len(draft.query.bound.columns)
-    query: Relation = Project((draft.root,), draft.root.columns[:column_count])
+    """Return what the last stage evaluates for `draft`: its query, or its groups and check."""
+    if not draft.has_generated_steps:
+        raise UnsupportedError("a step has no generated SQL")
     if not request.measures_groups:
-        return name_steps(draft, [query])
-    if draft.size is not None:
-        query = append_size(draft.root, column_count, draft.size)
-    outputs = project_groupings(draft.root).values() if draft.checks else [query]
-    return name_steps(draft, [*outputs, *(Project((item,), item.columns) for item in draft.checks)])
+        columns = draft.root.columns[: len(draft.query.bound.columns)]
+        return name_steps(draft, [Project((draft.root,), columns)])
+    if draft.check is None:
+        raise UnsupportedError("the query is not in a safe form, so its job refuses it")
+    _, groups = project_grouping(draft.root)
+    return name_steps(draft, [groups, Project((draft.check,), draft.check.columns)])
 
 
 def _format_query(draft: Draft, relations: Iterator[Relation], measures_groups: bool) -> Query:
-    columns = draft.query.bound.columns
-    if measures_groups and draft.checks:
-        groups = {item: next(relations) for item in project_groupings(draft.root)}
-        relation = replace_relations(draft.root, groups)
-    else:
-        relation = next(relations)
-    names = [column.name for column in columns]
-    query = Query(
+    columns, relation, check_sql = draft.query.bound.columns, next(relations), None
+    if measures_groups:
+        grouping, _ = project_grouping(draft.root)
+        relation = replace_relations(draft.root, {grouping: relation})
+        check_sql = format_statement(next(relations), CHECK_COLUMN_NAMES)
+    return Query(
         draft.query.name,
-        format_statement(relation, names),
+        format_statement(relation, [column.name for column in columns]),
         columns,
+        check_sql,
         has_join_cycle=has_join_cycle(relation),
     )
-    if not measures_groups:
-        return query
-    checks = tuple(format_statement(next(relations), CHECK_COLUMN_NAMES) for _ in draft.checks)
-    measured_sql = draft.size and format_statement(relation, [*names, GROUP_SIZE])
-    return structs.replace(query, measured_sql=measured_sql, group_checks=checks)

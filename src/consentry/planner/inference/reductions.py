@@ -35,7 +35,7 @@ def reduce_fragments(
     )
     sources = {name for route in routes for name in route.input_names}
     plan = add_inferred_terms(plan, reads, sources)
-    # A saved step keeps the sizes of its groups, for the conditions of later contracts.
+    # A saved step keeps duplicate rows for later contracts, and a guard counts them.
     is_measured = bool(request.saved_steps) or request.group_guard is not None
     if not is_measured:
         demands = {root: demand_columns(range(count)) for root, count in outputs.items()}

@@ -1,4 +1,4 @@
-"""Decides whether one owner's rules may approve a computation, and says why not."""
+"""Decides whether a computation is in a safe form under one member's limits, and says why not."""
 
 from consentry.contracts.parameters import get_python_value
 from consentry.dialect.database import SqlError, evaluate_expression
@@ -17,6 +17,7 @@ from consentry.planner.analysis.total_expressions import (
 )
 from consentry.planner.frontend.requests import analyze_request
 from consentry.planner.privacy.group_checks import (
+    create_group_check,
     has_generated_sql,
     list_size_filters,
     rewrite_grouping,
@@ -44,13 +45,16 @@ def find_aggregation_violation(request: FormRequest) -> str | None:
         _check_constants(form, request)
         _check_interested_rows(form, request)
         _check_distinct_counts(form, request)
-        if guard is not None:
-            root = rewrite_grouping(query.root, guard)  # Raises if the plan has to run as written
-            if query.bound.checked_parameters and not has_generated_sql(root):
-                raise UnsafeFormError(
-                    "a parameter's value may change its types, and it uses a lambda, a row value "
-                    "or COLLATE"
-                )
+        if request.has_min_group_size:
+            create_group_check(query.root, guard)  # Raises if the plan has no check
+        # Raises if the plan has to run as written
+        root = query.root if guard is None else rewrite_grouping(query.root, guard)
+        is_checked = guard is not None or request.has_min_group_size
+        if is_checked and query.bound.checked_parameters and not has_generated_sql(root):
+            raise UnsafeFormError(
+                "a parameter's value may change its types, and it uses a lambda, a row value or "
+                "COLLATE"
+            )
         if list_size_filters(form) or (guard and guard.omits_small_groups):
             _check_overflow(form, request)
     except (UnsupportedError, InvalidContractError) as error:

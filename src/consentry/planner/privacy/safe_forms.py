@@ -9,6 +9,7 @@ from dataclasses import dataclass, field, replace
 from itertools import combinations
 
 from consentry.ir.expressions import (
+    UNKNOWN_TYPE_PREFIX,
     CallClause,
     Expression,
     UnsupportedError,
@@ -289,7 +290,8 @@ def check_scalar(
 
 def _check_total(form: SafeForm, expression: Expression, role: str, digit_count: int = 39) -> None:
     if part := find_partial_operation(expression, digit_count):
-        name = f"a cast to {part.type}" if part.kind == "cast" else part.name or "an expression"
+        type_name = "an ENUM or collated type" if UNKNOWN_TYPE_PREFIX in part.type else part.type
+        name = f"a cast to {type_name}" if part.kind == "cast" else part.name or "an expression"
         raise UnsafeFormError(f"{role} uses {name}, which is not listed as unable to fail")
     form.expressions.append(expression)
 

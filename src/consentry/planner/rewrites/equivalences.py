@@ -38,8 +38,7 @@ from consentry.ir.relations import (
     list_relations,
     rewrite_relations,
 )
-from consentry.planner.analysis.decomposition import ROW_COUNT
-from consentry.planner.privacy.group_sizes import DISTINCT_COUNT_TEMPLATE
+from consentry.planner.analysis.decomposition import DISTINCT_COUNT_TEMPLATE, ROW_COUNT
 
 _EXPRESSION_FIELDS = ("expressions", "predicates", "conditions", "keys", "aggregates", "sort_keys")
 

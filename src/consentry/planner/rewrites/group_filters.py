@@ -26,13 +26,15 @@ from consentry.ir.relations import (
     Relation,
     Scan,
     Stored,
-    Window,
     list_relations,
     rewrite_relations,
 )
-from consentry.planner.analysis.decomposition import ROW_COUNT, is_distinct_call
+from consentry.planner.analysis.decomposition import (
+    DISTINCT_COUNT_TEMPLATE,
+    ROW_COUNT,
+    is_distinct_call,
+)
 from consentry.planner.inference.row_order import ignores_input_order
-from consentry.planner.privacy.group_sizes import DISTINCT_COUNT_TEMPLATE
 
 
 def filter_small_groups(root: Relation) -> Relation:
@@ -77,11 +79,9 @@ def _find_size_test(aggregate: Aggregate, predicate: Expression) -> Expression |
 
 
 def _is_filterable(aggregate: Aggregate) -> bool:
-    """The input is read twice, so it must be a fragment, possibly with numbered rows."""
+    """The input is read twice, so it must be a fragment."""
     source = aggregate.inputs[0]
     while type(source) is Project:
-        source = source.inputs[0]
-    if isinstance(source, Window) and all(item.kind == "clause" for item in source.expressions):
         source = source.inputs[0]
     return (
         isinstance(source, Scan | Stored)

@@ -1,7 +1,7 @@
 """Lets owners aggregate their own rows, where merging the partial results is exact."""
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -26,23 +26,19 @@ from consentry.ir.relations import (
     Saved,
     Scan,
     Stored,
-    Window,
     list_relations,
     list_scans,
 )
 from consentry.planner.analysis.decomposition import (
+    DISTINCT_COUNT_TEMPLATE,
     ROW_COUNT,
     is_distinct_call,
     merge_counts,
+    restrict_value,
     split_exactly,
 )
 from consentry.planner.analysis.lineage import Demand
 from consentry.planner.fragments import create_fragment, format_at_owner, get_fragment_name
-from consentry.planner.privacy.group_sizes import (
-    DISTINCT_COUNT_TEMPLATE,
-    REPRESENTATIVE_TEMPLATE,
-    restrict_value,
-)
 
 # Without statistics, a continuous key or many keys suggest almost one group per row. See
 # journal/static-inference.md for the measurement.
@@ -54,15 +50,20 @@ CONTINUOUS_TYPES = ("TIMESTAMP", "TIME", "DECIMAL", "FLOAT", "DOUBLE")
 class PartialAggregation:
     scan: Scan
     fragment: Fragment
-    merge: Relation  # Reads `fragment` and has the output of the original aggregate
+    merge: Aggregate  # Reads `fragment` and has the output of the original aggregate
+    group_size: Expression | None  # An aggregate call over the input of `merge`
 
 
 def find_partial_aggregations(
     rewritable_roots: Sequence[Relation],
     roots: Sequence[Relation],
     demands: Mapping[Relation, Demand],
+    measured: Collection[Relation],
 ) -> dict[Relation, PartialAggregation]:
-    """Return a replacement for each suitable aggregate under `rewritable_roots`."""
+    """Return a replacement for each suitable aggregate under `rewritable_roots`.
+
+    The fragment of an aggregate in `measured` also has what determines the sizes of its groups.
+    """
     relations = list_relations(roots)
     consumer_counts = Counter(child for relation in relations for child in relation.inputs)
     saved = set(list_relations(item for item in relations if isinstance(item, Saved)))
@@ -70,7 +71,9 @@ def find_partial_aggregations(
     for relation in list_relations(rewritable_roots):
         if isinstance(relation, Aggregate) and not relation.grouping_sets and relation not in saved:
             try:
-                splitter = _Splitter(relation, demands[relation], consumer_counts)
+                splitter = _Splitter(
+                    relation, demands[relation], consumer_counts, is_measured=relation in measured
+                )
             except UnsupportedError:
                 continue
             candidates[splitter.scan] = splitter
@@ -97,12 +100,17 @@ class _Splitter:
     """Raises `UnsupportedError` unless `aggregate` can and should be split."""
 
     def __init__(
-        self, aggregate: Aggregate, demand: Demand, consumer_counts: Counter[Relation]
+        self,
+        aggregate: Aggregate,
+        demand: Demand,
+        consumer_counts: Counter[Relation],
+        *,
+        is_measured: bool,
     ) -> None:
         self.aggregate = aggregate
         self._keys: dict[Expression, None] = {}  # Over the scan, like `_partials`
         self._partials: dict[Expression, None] = {}
-        # The merge reads the row id, `_owner`, then the fragment's columns in order of first use.
+        # The merge reads `_owner`, then the fragment's columns in order of first use.
         self._stored: dict[Expression, int] = {}
         child, outputs = aggregate.inputs[0], aggregate.keys + aggregate.aggregates
         key_count = len(aggregate.keys)
@@ -120,6 +128,9 @@ class _Splitter:
             self._split_call(expressions[i]) if i in expressions else create_null(outputs[i].type)
             for i in range(key_count, len(outputs))
         )
+        # A row count also turns a grouping without other partial aggregates into a smaller flow.
+        needs_size = is_measured or not (self._partials or child.table.subject)
+        self._group_size = self._split_group_size() if needs_size else None
         if not self._partials or (len(self._keys) > 1 and self._can_exceed_rows()):
             raise UnsupportedError("partial aggregates would not shrink the fragment")
 
@@ -146,13 +157,9 @@ class _Splitter:
             group_by=tuple(format_at_owner(scan, key, is_readable=True) for key in self._keys),
         )
         stored = Stored((), name, (*columns, OWNER_COLUMN))
-        numbered = Window((stored,), (create_generated("BIGINT", "row_number() OVER ()"),))
-        source = Project(
-            (numbered,), (numbered.columns[-1], stored.columns[-1], *stored.columns[:-1])
-        )
-        return PartialAggregation(
-            scan, fragment, Aggregate((source,), self._merged_keys, self._merged_calls)
-        )
+        source = Project((stored,), (stored.columns[-1], *stored.columns[:-1]))
+        merge = Aggregate((source,), self._merged_keys, self._merged_calls)
+        return PartialAggregation(scan, fragment, merge, self._group_size)
 
     def _get_role(self, expression: Expression) -> str:
         return "key" if expression in self._keys else "aggregate"
@@ -162,11 +169,11 @@ class _Splitter:
             raise UnsupportedError(f"{expression.kind} {expression.name!r} has no SQL form")
         role[expression] = None
         index = self._stored.setdefault(expression, len(self._stored))
-        return create_column(2 + index, expression.type)
+        return create_column(1 + index, expression.type)
 
     def _add_key(self, key: Expression) -> Expression:
         if key.kind == "column" and key.index >= len(self.scan.table.columns):
-            return create_column(1, OWNER_COLUMN.type)
+            return create_column(0, OWNER_COLUMN.type)
         if key.kind == "column" and key.type.startswith(CONTINUOUS_TYPES):
             raise UnsupportedError("a key is continuous")
         if not has_exact_equality(key.type) or not get_column_indexes(key):
@@ -175,8 +182,6 @@ class _Splitter:
 
     def _split_call(self, call: Expression) -> Expression:
         """Add the partial aggregates for `call`, and return the aggregate that merges them."""
-        if call.kind == "clause":
-            return self._split_group_size(call)
         if call.kind == "aggregate" and is_distinct_call(call):
             arguments, _, condition = call.children
             if call.name != "count":
@@ -190,13 +195,11 @@ class _Splitter:
     def _store_partial(self, call: Expression) -> Expression:
         return self._store(call, self._partials)
 
-    def _split_group_size(self, call: Expression) -> Expression:
-        (identifier,) = call.children
-        if identifier.index != self.scan.row_id_index:  # A subject
-            return replace(call, children=(self._add_key(identifier),))
-        if call == create_generated(call.type, REPRESENTATIVE_TEMPLATE, identifier):
-            return replace(call, children=(create_column(0, call.type),))
-        return merge_counts(ROW_COUNT, self._store_partial)
+    def _split_group_size(self) -> Expression:
+        if (subject := self.scan.table.subject) is None:
+            return merge_counts(ROW_COUNT, self._store_partial)
+        key = self._add_key(self.scan.columns[self.scan.names.index(subject)])
+        return create_generated(ROW_COUNT.type, DISTINCT_COUNT_TEMPLATE, key)
 
 
 def _strip_cast(partial: Expression) -> Expression:

@@ -9,7 +9,7 @@ import { createField, openFormDialog } from "./forms.js";
 import { createNotice } from "./notices.js";
 import { createBadge, createCard, createFields, createRevokeLink } from "./widgets.js";
 
-const { a, button, code, details, div, input, p, strong, summary, textarea } = tags;
+const { a, button, code, details, div, input, label, p, strong, summary, textarea } = tags;
 
 const DECIDER_LABELS = { pending: "Approved so far", rejected: "Rejected by" };
 
@@ -29,6 +29,29 @@ function parseConditions(values) {
   };
 }
 
+function describeWaivedLimit({ min_group_size: groupSizeMin, tables }) {
+  const scope = tables.length > 0 ? ` for ${tables.join(", ")}` : "";
+  return `minimum group size of ${formatNumber(groupSizeMin)}${scope}`;
+}
+
+function createWaiverNotice(waiver) {
+  return createNotice(
+    "warning",
+    `The ${describeWaivedLimit(waiver)} cannot be enforced.`,
+    p(
+      `The query is not in a safe form, because ${waiver.reason}. Its result may show the values of single rows.`,
+    ),
+  );
+}
+
+function createWaiverControls(waiver) {
+  const checkbox = input({ type: "checkbox", name: "waive_group_size", required: true });
+  return [
+    createWaiverNotice(waiver),
+    label({ class: "row" }, checkbox, "Waive the minimum group size for this contract"),
+  ];
+}
+
 function openApprovalDialog(info) {
   const createCountInput = (name) => input({ name, type: "number", min: 1 });
   const createExpressionInput = (name, placeholder) =>
@@ -40,6 +63,7 @@ function openApprovalDialog(info) {
       p(
         "Once every approver agrees, the data is released. You can revoke later, but a result that was already delivered cannot be recalled.",
       ),
+      info.group_size_waiver && createWaiverControls(info.group_size_waiver),
       details(
         summary("Add conditions"),
         div(
@@ -67,7 +91,11 @@ function openApprovalDialog(info) {
       ),
     ],
     submitLabel: "Approve",
-    submit: (values) => sendDecision(info, "approve", { conditions: parseConditions(values) }),
+    submit: (values) =>
+      sendDecision(info, "approve", {
+        conditions: parseConditions(values),
+        waive_group_size: "waive_group_size" in values,
+      }),
   });
 }
 
@@ -111,6 +139,8 @@ function createActions(info) {
 
 export function createDecisionCard(info) {
   const { max_result_rows: rowCountMax, min_group_size: groupSizeMin, pre, post } = info.conditions;
+  const waiver = info.group_size_waiver;
+  const isPending = info.state === "pending";
   const createExpressions = (expressions) => expressions?.map((text) => p(code(text)));
   return createCard(
     `Decision of ${session.member}`,
@@ -121,9 +151,11 @@ export function createDecisionCard(info) {
       Note: info.message,
       "Most result rows": rowCountMax != null && formatNumber(rowCountMax),
       "Smallest group": groupSizeMin != null && formatNumber(groupSizeMin),
+      Waived: waiver && !isPending && `The ${describeWaivedLimit(waiver)}`,
       Preconditions: createExpressions(pre),
       Postconditions: createExpressions(post),
     }),
+    waiver && isPending && createWaiverNotice(waiver),
     hasRole("officer") && createActions(info),
     hasRole("officer", "auditor") &&
       a(

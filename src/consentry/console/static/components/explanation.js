@@ -16,9 +16,10 @@ const ACTION_LABELS = {
 };
 
 function createDecisionTable(decisions) {
+  const hasNote = (decision) => decision.action !== "approve" || decision.needs_group_size_waiver;
   const groups = [
     ...Map.groupBy(decisions, (decision) =>
-      decision.action === "approve" ? "" : `${decision.action} ${decision.message}`,
+      hasNote(decision) ? `${decision.action} ${decision.message}` : "",
     ).values(),
   ];
   const getRank = ([decision]) => Object.keys(ACTION_LABELS).indexOf(decision.action);
@@ -28,7 +29,7 @@ function createDecisionTable(decisions) {
       "Expected decision",
       ([decision]) => createBadge(decision.action, ACTION_LABELS[decision.action]),
     ],
-    ["Note", ([decision]) => decision.action !== "approve" && decision.message, "wide"],
+    ["Note", ([decision]) => hasNote(decision) && decision.message, "wide"],
   ];
   return createTable(
     columns,

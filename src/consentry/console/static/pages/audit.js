@@ -64,7 +64,8 @@ function describeRecord({ kind, table, columns = [], destination, user, details 
   if (kind === "permit") return `For ${details.attempt_kind} at ${details.holder}`;
   const actor = user ?? (details.rule ? `rule ${details.rule}` : details.escrow);
   const scope = details.scope?.replace(/^contract .*/, "One contract"); // It has its own column
-  const subject = scope ?? table ?? details.token_user ?? details.message;
+  const waiver = details.group_size_waiver && "Waived the minimum group size";
+  const subject = scope ?? table ?? details.token_user ?? waiver ?? details.message;
   return [actor ? `By ${actor}` : "By the policy", subject && createSubtext(subject)];
 }
 
