@@ -34,8 +34,9 @@ def check_page_checksums(path: str | os.PathLike[str]) -> None:
         open(path, "rb") as file,
     ):
         for group_index in range(parquet.num_row_groups):
-            for column_index in range(len(parquet.schema)):
-                chunk = parquet.metadata.row_group(group_index).column(column_index)
+            group = parquet.metadata.row_group(group_index)
+            for column_index in range(group.num_columns):
+                chunk = group.column(column_index)
                 headers = (
                     os.pread(file.fileno(), _PAGE_HEADER_PREFIX_BYTES, offset)
                     for offset in (chunk.dictionary_page_offset, chunk.data_page_offset)
@@ -76,10 +77,6 @@ def find_inexact_columns(path: str | os.PathLike[str]) -> dict[str, str]:
         descriptions |= dict.fromkeys(
             find_pandas_time_types(parquet), "times in the form of pandas"
         )
-        names = find_wrong_statistics(
-            path, parquet, lambda *indexes: _get_leaf_values(_read_chunk(parquet, *indexes))
-        )
-        descriptions |= dict.fromkeys(names, "values that contradict the file's statistics")
         for name, nanoseconds, microseconds in _iter_int96_chunks(path, parquet):
             # Outside the range of nanoseconds, both sides wrap around alike.
             is_equal = pyarrow.compute.equal(
@@ -88,6 +85,15 @@ def find_inexact_columns(path: str | os.PathLike[str]) -> dict[str, str]:
             if is_equal.false_count:
                 descriptions[name] = "INT96 timestamps with nanoseconds"
     return descriptions
+
+
+def find_misdescribed_columns(path: str | os.PathLike[str]) -> dict[str, str]:
+    """Like `find_inexact_columns`, for a reader that uses statistics. It reads every chunk."""
+    with pyarrow.parquet.ParquetFile(path) as parquet:
+        names = find_wrong_statistics(
+            path, parquet, lambda *indexes: _get_leaf_values(_read_chunk(parquet, *indexes))
+        )
+    return dict.fromkeys(names, "values that contradict the file's statistics")
 
 
 def find_julian_columns(path: str | os.PathLike[str]) -> list[str]:

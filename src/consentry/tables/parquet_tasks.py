@@ -9,7 +9,11 @@ import duckdb
 import pyarrow
 from blake3 import blake3
 
-from consentry.columnar.parquet_checks import check_page_checksums, find_inexact_columns
+from consentry.columnar.parquet_checks import (
+    check_page_checksums,
+    find_inexact_columns,
+    find_misdescribed_columns,
+)
 from consentry.columnar.part_options import choose_part_options
 from consentry.contracts.table_rules import ROW_GROUP_SIZE, check_column_names
 from consentry.ir.plan import Column
@@ -116,7 +120,8 @@ def contains_rows(
 
 def _check_values(path: str) -> None:
     check_page_checksums(path)
-    for name, description in find_inexact_columns(path).items():
+    descriptions = find_misdescribed_columns(path) | find_inexact_columns(path)
+    for name, description in descriptions.items():
         raise InvalidRequestError(
             f"column {name!r} of the part holds {description}, which would not be read exactly. "
             "Load the file with `consentry table load`, which converts it"

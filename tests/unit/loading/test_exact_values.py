@@ -13,9 +13,10 @@ import pytest
 
 from consentry.client.loading.options import ColumnMapping, CsvOptions
 from consentry.client.loading.parts import iter_parts
-from consentry.columnar.parquet_checks import find_inexact_columns
+from consentry.columnar.parquet_checks import find_misdescribed_columns
 from consentry.model.errors import InvalidRequestError
 from consentry.tables.mutation_tasks import resolve_type
+from consentry.tables.parquet_tasks import describe_part
 from tests.unit.loading.conversion import convert
 
 ZONE_FORMAT = "%Y-%m-%d %H:%M %Z"
@@ -268,10 +269,23 @@ def test_wrong_statistics_do_not_reach_a_part(tmp_path):
         "id": [b"\xff", b""],
     }
     pl.DataFrame(columns).write_parquet(path)
-    assert not find_inexact_columns(path)
+    assert not find_misdescribed_columns(path)
     head, _, tail = path.read_bytes().rpartition(b"high")  # The minimum in the footer
     path.write_bytes(head + b"mild" + tail)
+    with pytest.raises(InvalidRequestError, match=r"'risk'.*contradict the file's statistics"):
+        describe_part(str(path))
+    actual = convert(path, derive={"is_high": "risk = 'high'"})
+    assert actual["is_high"][1] == ["true", "false"]
     (part,) = iter_parts(path, ColumnMapping({}, (), {}), CsvOptions(), None, lambda _: None)
     assert (
         pq.read_metadata(pa.BufferReader(part.data)).row_group(0).column(0).statistics.min == "high"
     )
+
+
+def test_load_of_a_polars_file_verifies_no_column_chunk(tmp_path, monkeypatch):
+    chunks = []
+    monkeypatch.setattr("consentry.columnar.parquet_statistics._select_extremes", chunks.append)
+    pl.DataFrame({"v": range(100)}).write_parquet(path := tmp_path / "a.parquet", row_group_size=10)
+    (part,) = iter_parts(path, ColumnMapping({}, (), {}), CsvOptions(), None, lambda _: None)
+    path.write_bytes(part.data)
+    assert (describe_part(str(path)).row_count, chunks) == (100, [])

@@ -1,5 +1,6 @@
 """Splits CSV text into records, to validate them and to find the header and the footer."""
 
+import _csv
 import csv
 import re
 from collections.abc import Iterable, Iterator
@@ -23,23 +24,29 @@ class Record(NamedTuple):
         return sum(1 for cell in self.cells if cell.strip(" "))
 
 
-def parse_records(
-    lines: Iterable[str], delimiter: str, line_offset: int = 0, *, is_strict: bool = False
-) -> Iterator[Record]:
+def create_reader(lines: Iterable[str], delimiter: str, *, is_strict: bool) -> "_csv.Reader":
     csv.field_size_limit(max(csv.field_size_limit(), LINE_BYTES_MAX))
-    reader = csv.reader(
+    return csv.reader(
         lines, delimiter=delimiter, strict=is_strict, skipinitialspace=delimiter != " "
     )
+
+
+def create_quoting_error(line_number: int, error: csv.Error) -> InvalidRequestError:
+    return InvalidRequestError(
+        f"line {line_number}: a quoted field is not closed correctly, or is too long ({error}). "
+        'Export the file with each quote within a field doubled, as in "a ""b"" c"'
+    )
+
+
+def parse_records(lines: Iterable[str], delimiter: str, line_offset: int = 0) -> Iterator[Record]:
+    reader = create_reader(lines, delimiter, is_strict=False)
     start = line_offset + 1
     try:
         for cells in reader:
             yield Record(start, line_offset + reader.line_num, cells)
             start = line_offset + reader.line_num + 1
     except csv.Error as error:
-        raise InvalidRequestError(
-            f"line {start}: a quoted field is not closed correctly, or is too long ({error}). "
-            'Export the file with each quote within a field doubled, as in "a ""b"" c"'
-        ) from None
+        raise create_quoting_error(start, error) from None
 
 
 def normalize_lines(chunks: Iterable[str], delimiter: str) -> Iterator[str]:

@@ -1,10 +1,13 @@
 """Exposes the rows of a CSV file as text, through DuckDB's strict reader."""
 
+import csv
 import io
 import itertools
 import re
 from collections.abc import Collection, Iterator
+from contextlib import contextmanager
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
@@ -21,6 +24,8 @@ from consentry.client.loading.csv_header import (
 from consentry.client.loading.csv_records import (
     LINE_BYTES_MAX,
     Record,
+    create_quoting_error,
+    create_reader,
     normalize_lines,
     parse_records,
 )
@@ -249,11 +254,14 @@ class _RowFile:
                     )
         return relation, value_counts, bool(has_total_word)
 
+    @contextmanager
+    def _open_lines(self, errors: str) -> Iterator[Iterator[str]]:
+        with self._path.open(encoding="utf-8", errors=errors, newline="") as file:
+            yield iter(partial(file.readline, 2 * LINE_BYTES_MAX), "")
+
     def _iter_records(self) -> Iterator[Record]:
-        """Unlike DuckDB, the strict parser refuses `"a" "b"`, which would lose two quotes."""
-        with self._path.open(encoding="utf-8", errors="surrogateescape", newline="") as file:
-            lines = iter(lambda: file.readline(2 * LINE_BYTES_MAX), "")
-            yield from parse_records(lines, self._delimiter, self._line_offset, is_strict=True)
+        with self._open_lines("surrogateescape") as lines:
+            yield from parse_records(lines, self._delimiter, self._line_offset)
 
     def _check_records(self) -> tuple[int, int, bool]:
         """Return the number of rows with a value, their field count, and whether one spans lines.
@@ -262,26 +270,37 @@ class _RowFile:
         row with a further empty field has an unquoted delimiter in one of its values.
         """
         field_count = header_count = len(self._header_cells)
-        row_count, first_line_number, has_line_breaks = 0, 0, False
-        for line_number, last_line_number, cells in self._iter_records():
-            text = "".join(cells)
-            if not text.isascii():
-                _check_encoding(text, line_number, self._options)
-            has_line_breaks |= line_number != last_line_number
-            if not text.strip(" ") and not self._is_null_row(cells):
-                if row_count and 0 < len(cells) < min(field_count, header_count):
-                    self._reject_field_count(line_number, len(cells))
-                continue
-            if not row_count and not "".join(self._header_cells[len(cells) :]).strip():
-                first_line_number, field_count = line_number, len(cells)
-            if any(cells[header_count:]):
-                self._reject_field_count(line_number, len(cells))
-            if len(cells) != field_count:
-                if len(cells) == header_count:
-                    self._reject_field_count(first_line_number, field_count)
-                self._reject_field_count(line_number, len(cells))
-            row_count += 1
-        return row_count, field_count, has_line_breaks
+        row_count = empty_count = line_count = first_line_number = 0
+        try:
+            with self._open_lines("strict") as lines:
+                # Unlike DuckDB, this reader refuses `"a" "b"`, which would lose two quotes.
+                reader = create_reader(lines, self._delimiter, is_strict=True)
+                for cells in reader:
+                    line_number, line_count = self._line_offset + line_count + 1, reader.line_num
+                    if row_count and len(cells) == field_count <= header_count and cells[0] > "!":
+                        row_count += 1  # None of the tests below applies.
+                        continue
+                    if not "".join(cells).strip(" ") and not self._is_null_row(cells):
+                        if row_count and 0 < len(cells) < min(field_count, header_count):
+                            self._reject_field_count(line_number, len(cells))
+                        empty_count += 1
+                        continue
+                    if not row_count and not "".join(self._header_cells[len(cells) :]).strip():
+                        first_line_number, field_count = line_number, len(cells)
+                    if any(cells[header_count:]):
+                        self._reject_field_count(line_number, len(cells))
+                    if len(cells) != field_count:
+                        if len(cells) == header_count:
+                            self._reject_field_count(first_line_number, field_count)
+                        self._reject_field_count(line_number, len(cells))
+                    row_count += 1
+        except csv.Error as error:
+            raise create_quoting_error(self._line_offset + line_count + 1, error) from None
+        except UnicodeDecodeError:
+            for line_number, _, cells in self._iter_records():
+                _check_encoding("".join(cells), line_number, self._options)
+            raise
+        return row_count, field_count, line_count > row_count + empty_count
 
     def _reject_field_count(self, line_number: int, field_count: int) -> NoReturn:
         expected_count = len(self._header_cells)

@@ -41,6 +41,11 @@ from consentry.wire.storage import TableInfo
 _BATCH_ROW_COUNT = 8192
 _PART_ARROW_BYTES_TARGET = 2 * PART_BYTES_TARGET
 _THREAD_COUNT_MAX = 8
+_DISABLED_OPTIMIZERS = (
+    "common_subexpressions",  # Its planning time is quadratic in the number of converted columns.
+    # These rely on the statistics of a Parquet file, which are not verified.
+    *("statistics_propagation", "filter_pushdown", "row_group_pruner"),
+)
 
 
 @dataclass(frozen=True)
@@ -119,8 +124,7 @@ def _connect(directory: str) -> duckdb.DuckDBPyConnection:
     connection.execute(
         "SET GLOBAL TimeZone = 'UTC'; SET GLOBAL arrow_lossless_conversion = true; "
         "SET GLOBAL arrow_large_buffer_size = true; SET enable_progress_bar = false; "
-        # Its planning time is quadratic in the number of converted columns.
-        "SET disabled_optimizers = 'common_subexpressions'"
+        f"SET disabled_optimizers = '{','.join(_DISABLED_OPTIMIZERS)}'"
     )
     return connection
 

@@ -1,0 +1,32 @@
+# The cost of a load's checks
+
+## Problem
+
+The [fixes of 0.5.0](fix-costs.md) made a wide Polars file load 20 times slower, and CSV twice as slowly.
+
+## Measurements
+
+Seconds for `load_table` into one bank of three nodes, with client and nodes on three cores of a busy machine. The versions alternated, three runs each.
+
+| Source | 0.4.0 | 0.5.0 | Now |
+|---|---|---|---|
+| Polars, 400 columns, 300 row groups of 100 rows | 2.97, 3.54, 3.54 | 46.8, 51.1, 56.3 | 4.61, 4.25, 4.56 |
+| Polars, 6 columns, 1,000,000 rows | 0.46, 0.50, 0.50 | 0.95, 1.14, 1.14 | 1.12, 1.04, 1.04 |
+| Polars, 6 columns, 1,000 rows | 0.03, 0.03, 0.02 | 0.57, 0.87, 0.66 | 0.08, 0.10, 0.08 |
+| CSV, 6 columns, 1,000,000 rows | 4.15, 4.74, 4.17 | 6.17, 6.18, 6.77 | 4.80, 5.04, 5.06 |
+| CSV, 6 columns, 1,000 rows | 0.12, 0.11, 0.14 | 0.14, 0.14, 0.25 | 0.15, 0.18, 0.16 |
+
+## Parquet
+
+The client and then the node compared each column chunk with its statistics, in Python. The client now writes every file of another
+writer than DuckDB or Arrow again, with the optimizers that use statistics disabled, so neither verifies anything. That is the whole gain
+in the first three rows. Scans can also skip the row groups of such a part. Without disabling those optimizers, a derived `risk = 'high'`
+was false for a matching row. A part that is uploaded over HTTP is still verified chunk by chunk.
+
+Vectorizing the verification was not built: it would still decode the file twice, and leave parts whose row groups no scan may skip.
+
+## CSV
+
+The Python pass that counts rows took 1.8 to 2.0 CPU seconds for a million rows. Without a record object for each row, and with one test for
+the common row, it takes 0.8 to 1.1. In whole loads, that gain was within the noise: 4.5 to 5.2 s without it. The rest comes from
+[testing text against one pattern first](export-spellings.md). The pass stays, because DuckDB can skip rows and drop quotes without an error.
