@@ -17,6 +17,8 @@ strict reader drops from `"Fund" "North"`.
 The same rule removed a guess: a `date_format` that codes can fit no longer applies to a column only because no other fits.
 A currency is dropped only for a declared number type, and not for the type of an existing table, whose currency is unknown.
 Times such as `09:05:00` stay text, as in 0.5.0, because their text has the right order.
+Applying `null_values` to typed numbers was tried and reverted: a `0` that marks a missing date in one text column erased every zero balance.
+A value that only typed columns hold is refused instead.
 
 For quotes, the Python pass that counts rows is now strict. It was lenient only to permit spaces after a closing quote, which the copy now removes.
 

@@ -162,13 +162,15 @@ def test_option_for_a_parquet_column_needs_a_type(tmp_path, value, options, sql_
     assert convert(path, schema={"v": sql_type}, **options)["v"][1] == [expected]
 
 
-def test_null_values_apply_to_a_parquet_file(tmp_path):
-    columns = {"text": ["N/A", "", " a"], "count": [-999, 0, 10], "rate": [-999.0, -999.5, None]}
+def test_null_values_apply_only_to_the_text_of_a_parquet_file(tmp_path):
+    columns = {"text": ["0", "", " a"], "count": [0, 1, 10], "rate": [-999.5, -999.0, None]}
     pq.write_table(pa.table(columns), path := tmp_path / "a.parquet")
-    assert convert(path, null_values=["N/A", "-999", "1"]) == {
+    with pytest.raises(InvalidRequestError, match=r"row 2, column 'rate'.*null_values.*nullif"):
+        convert(path, null_values=["0", "-999"])
+    assert convert(path, null_values=["0", "-999"], derive={"rate": "nullif(rate, -999)"}) == {
         "text": ("VARCHAR", [None, "", " a"]),
-        "count": ("BIGINT", [None, "0", "10"]),
-        "rate": ("DOUBLE", [None, "-999.5", None]),
+        "count": ("BIGINT", ["0", "1", "10"]),
+        "rate": ("DOUBLE", ["-999.5", None, None]),
     }
 
 

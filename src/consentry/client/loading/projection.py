@@ -113,6 +113,9 @@ class Projection:
         for output, column in zip(self._outputs, self.columns, strict=True):
             if output.target_type is None and output.index not in self._source.decimal_indexes:
                 self._check_inferred_type(output, column.type, bool(type_ids & DATE_TYPE_IDS))
+        for null_value in self._source.text_options.null_values:
+            if any(map(str.isdigit, null_value)):
+                self._check_null_value(null_value)
         if self._time_zone and type_ids & LOCAL_TYPE_IDS and not type_ids & ZONED_TYPE_IDS:
             raise InvalidRequestError(
                 "time_zone has no effect: the table or schema gives every time the type TIMESTAMP, "
@@ -144,6 +147,7 @@ class Projection:
 
     def list_expressions(self) -> list[str]:
         expressions = []
+        null_values = ", ".join(map(quote_literal, self._source.text_options.null_values))
         for output in self._outputs:
             sql = output.column
             if conversion := output.conversion:
@@ -151,8 +155,8 @@ class Projection:
                 sql = f"coalesce({conversion.sql}, {failure})"
             elif output.index in self._source.text_indexes:
                 sql = clean_text(sql, self._source.get_text_options(output.index))
-            if is_null := self._format_null_test(output):
-                sql = f"CASE WHEN NOT ({is_null}) THEN {sql} END"
+            elif output.source_type.id == "varchar" and null_values:
+                sql = f"CASE WHEN {sql} NOT IN ({null_values}) THEN {sql} END"
             expressions.append(f"{sql} AS {quote_identifier(output.name)}")
         return expressions
 
@@ -168,16 +172,27 @@ class Projection:
                     "declare another type in schema",
                 )
 
-    def _format_null_test(self, output: _Output) -> str | None:
-        """Return SQL for whether a typed column prints one of `null_values`, if it can."""
-        null_values = ", ".join(map(quote_literal, self._source.text_options.null_values))
-        source, text = self._source, f"{output.column}::VARCHAR"
-        if not null_values or output.source_type.id in NESTED_TYPE_IDS:
-            return None
-        if output.source_type.id in NUMBER_TYPE_IDS or output.index in source.decimal_indexes:
-            shortest = rf"regexp_replace({text}, '\.0*$|(\.\d*[1-9])0+$', '\1')"
-            return f"{text} IN ({null_values}) OR {shortest} IN ({null_values})"
-        return None if output.index in source.text_indexes else f"{text} IN ({null_values})"
+    def _check_null_value(self, null_value: str) -> None:
+        """Refuse `null_value` if only undeclared numbers or dates equal it. It applies to text."""
+        literal, text_tests, typed_outputs = quote_literal(null_value), ["false"], []
+        for output in self._outputs:
+            type_id = output.source_type.id
+            if type_id == "varchar" and output.index not in self._source.decimal_indexes:
+                text_tests.append(f"trim({output.column}) = {literal}")
+            elif not output.is_declared and type_id not in NESTED_TYPE_IDS:
+                typed_outputs.append(output)
+        sql = f"SELECT 1 FROM {self._source.view} WHERE {' OR '.join(text_tests)} LIMIT 1"
+        is_csv = self._source.text_options.delimiter is not None  # Its typed columns are derived.
+        if is_csv or not typed_outputs or self._connection.execute(sql).fetchall():
+            return
+        for output in typed_outputs:
+            text = f"{output.column}::VARCHAR"
+            self._reject_first(
+                output,
+                rf"{literal} IN ({text}, regexp_replace({text}, '\.0*$|(\.\d*[1-9])0+$', '\1'))",
+                "is in null_values, which applies only to text. Derive the column with nullif(), "
+                "or declare its type in schema to keep the value",
+            )
 
     def _select_outputs(
         self, mapping: ColumnMapping, table_columns: Sequence[Column]
