@@ -23,6 +23,7 @@ from consentry.contracts.parameters import create_parameters, get_python_value
 from consentry.devtools.pooled import find_difference
 from consentry.escrow.compute.relations import create_table_source
 from consentry.ir.plan import STAGED_ROW_ID, Column, Fragment, PlanRequest, TableSchema
+from consentry.ir.scan_sql import format_scan
 from consentry.ir.stages import (
     TASK_INDEX_PARAMETER,
     Stage,
@@ -119,7 +120,7 @@ def release_fragment(
     parts = []
     for owner in owners:
         paths = list(map(str, tables.list_files(owner, fragment.table)))
-        sql = f"WITH source AS (FROM read_parquet({paths})) FROM ({fragment.sql})"
+        sql = format_scan(fragment.spec, f"read_parquet({paths})")
         part = executor.run_query("scans", sql, {}, _owner=owner)
         names = pa.repeat(owner, part.num_rows).dictionary_encode()
         parts.append(part.append_column("_owner", names))

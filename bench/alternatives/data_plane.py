@@ -108,7 +108,7 @@ class Query:
         self, fragment: Fragment, owner: Member, parameters: tuple[Parameter, ...] = ()
     ) -> Scan:
         parts = harness.create_part_files(owner.config.blob_directory / fragment.table)
-        return Scan(fragment, parameters, self._columns[fragment.table], parts)
+        return Scan(fragment.spec, parameters, self._columns[fragment.table], parts)
 
     def run_pooled(self, data_directory: Path) -> pyarrow.Table:
         contract = {"sql": self._sql, "owners": [owner.name for owner in self._owners]}

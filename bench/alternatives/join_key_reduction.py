@@ -20,9 +20,10 @@ from consentry.contracts.parameters import create_parameters
 from consentry.devtools.synthetic.dataset import Dataset, get_bank_name
 from consentry.devtools.synthetic.generator import write_dataset
 from consentry.ir import plan as plans
+from consentry.ir.scans import ScanExpression, Term
 from consentry.model.encoding import encode
 from consentry.runtime.tasks import gather_or_cancel
-from consentry.workers.interface import KeyFilter, Scan, StagedInput, Workspace
+from consentry.workers.interface import Scan, StagedInput, Workspace
 from tests.support import engine as harness
 from tests.support.engine import Member
 
@@ -68,9 +69,8 @@ async def reduce_by_exact_keys(escrow, workspace, plan, inputs):
     (flow,) = plan.key_flows
     job = data_plane.create_job(escrow, plan.create_key_plan(flow), inputs)
     keys = await workspace.collect_keys(job)
-    fragment = replace(plan.get_fragment(flow.target_fragment), sql=flow.reduced_sql)
-    key_filter = KeyFilter(flow.source_column.type, keys)
-    return partial(replace, fragment=fragment, key_filter=key_filter), len(keys.data)
+    spec = replace(plan.get_fragment(flow.target_fragment).spec, key_match=flow.key_match)
+    return partial(replace, spec=spec, join_keys=keys), len(keys.data)
 
 
 async def reduce_by_bloom_filter(escrow, workspace, plan, inputs):
@@ -81,9 +81,10 @@ async def reduce_by_bloom_filter(escrow, workspace, plan, inputs):
     words = (await data_plane.compute_result(escrow, workspace, key_plan, inputs))[0][0].as_py()
     target = plan.get_fragment(flow.target_fragment)
     predicate = _PREDICATE_SQL.format(key=flow.target_column)
-    fragment = replace(target, sql=f"FROM ({target.sql}) WHERE {predicate}")
+    expression = ScanExpression(predicate, "BOOLEAN", (flow.target_column,), ("words",))
+    spec = replace(target.spec, terms=(*target.spec.terms, Term(expression, predicate)))
     parameters = create_parameters({"words": words})
-    return partial(replace, fragment=fragment, parameters=parameters), len(words)
+    return partial(replace, spec=spec, parameters=parameters), len(words)
 
 
 REDUCERS: dict[str, Reducer | None] = {

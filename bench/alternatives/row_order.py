@@ -12,10 +12,12 @@ from bench.reference.dataset import PERIOD_END, Dataset, IdForm, write_tables
 from bench.reference.workload import Workload, select_templates
 from consentry.contracts.parameters import create_parameters
 from consentry.ir.plan import Column, PlanRequest, TableSchema
+from consentry.ir.scan_sql import format_scan
 from consentry.planner import api
 from consentry.streams.codec.row_order import find_row_order
 from consentry.streams.codec.segments import encode_segment, split_batch
 from consentry.workers import database
+from tests.support.planner.execution import format_exact_scan, get_time_units
 
 _BANK = "bank_02"
 _ROW_COUNT_MAX = 6 << 20  # Of the table, as in one scan task that aggregates
@@ -60,8 +62,8 @@ def _measure_analysis(directory: Path, contract: dict[str, Any]) -> Iterator[tup
         schemas.append(TableSchema(owner, name, columns))
     request = PlanRequest(queries, tuple(schemas), tuple((p.name, p.type) for p in parameters))
     values = database.get_parameter_values(parameters) | {"_owner": _BANK}
-    for fragment in api.create_plan(request).apply_deduplicated_sql().fragments:
-        if not (fragment.is_unordered or fragment.time_units):
+    for fragment in api.create_plan(request).apply_reductions().fragments:
+        if not (fragment.spec.is_unordered or get_time_units(fragment)):
             continue
         rows = f"read_parquet('{directory / fragment.table}.parquet')"
         cursor.execute(
@@ -70,11 +72,11 @@ def _measure_analysis(directory: Path, contract: dict[str, Any]) -> Iterator[tup
         )
         exact, truncated = (
             database.open_reader(cursor, sql, values).read_all()
-            for sql in (fragment.sql, fragment.truncated_sql)
+            for sql in (format_exact_scan(fragment.spec), format_scan(fragment.spec))
         )
         if len(exact) >= database.BATCH_ROW_COUNT:
             cells = [_measure_encoding(table, False) for table in (exact, truncated)]
-            cells.append(_measure_encoding(truncated, fragment.is_unordered))
+            cells.append(_measure_encoding(truncated, fragment.spec.is_unordered))
             yield fragment.table, [*cells, _measure_encoding(truncated, False, has_windows=True)]
 
 

@@ -23,7 +23,6 @@ from consentry.ir.plan import (
     ReuseCandidate,
     ReuseRequest,
     TableSchema,
-    format_filtered_sql,
 )
 from consentry.ir.stages import StepSize
 from consentry.model.errors import RefusedError
@@ -32,7 +31,7 @@ from consentry.planner import api
 from consentry.wire.contract import Conditions
 from consentry.workers import database
 from consentry.workers.encryption import ObjectReader
-from consentry.workers.interface import JoinKeys, KeyFilter, Scan
+from consentry.workers.interface import JoinKeys, Scan
 from consentry.workers.messages import ComputeRequest, InputPart, ObjectFile, SegmentFile
 from tests.differential.datasets import OWNERS
 from tests.differential.flows import Flow, Run
@@ -98,7 +97,10 @@ class InProcessTarget:
     def list_filter_terms(self, statement, owner):
         """Return the terms of each filter that `owner` approves, with its table."""
         fragments = _create_plan(self._create_request(statement)[0]).get_fragments(owner)
-        return [(item.table, [term.text for term in item.filter_terms]) for item in fragments]
+        return [
+            (item.table, [term.operand_text for term in item.spec.stated_terms])
+            for item in fragments
+        ]
 
     def trace_flows(self, statement):
         """Return a plain run that has its flows and releases."""
@@ -152,7 +154,7 @@ class InProcessTarget:
 
     def _release_hops(self, plan, flow, parameters, inputs):
         """Add the rows of the flow's target to `inputs`. Only a trace has a second hop."""
-        sent, sql = set(), flow.first_hop_sql or flow.reduced_sql
+        sent = set()
         for hop in count():
             job = _create_job(plan.create_key_plan(flow), parameters, inputs)
             try:
@@ -167,10 +169,11 @@ class InProcessTarget:
             added = sorted(set(json.loads(keys.data)) - sent)
             if hop and not added:
                 return
-            key_filter = KeyFilter(flow.key_type, JoinKeys(json.dumps(added).encode(), len(added)))
-            fragment = replace(plan.get_fragment(flow.target_fragment), sql=sql)
-            inputs += self._release_fragments([fragment], parameters, key_filter=key_filter)[0]
-            sent, sql = sent | set(added), flow.reduced_sql
+            keys = JoinKeys(json.dumps(added).encode(), len(added))
+            key_match = replace(flow.key_match, is_first_hop=not hop)
+            fragment = _add_key_match(plan.get_fragment(flow.target_fragment), key_match)
+            inputs += self._release_fragments([fragment], parameters, join_keys=keys)[0]
+            sent |= set(added)
 
     def run_with_local_joins(self, statement):
         request, parameters = self._create_request(statement)
@@ -199,17 +202,17 @@ class InProcessTarget:
     def _release_matching_rows(self, plan, join, owner, parameters):
         source, target = map(plan.get_fragment, (join.source_fragment, join.target_fragment))
         parts = self._parts[source.table][owner] if source.owner in (None, owner) else ()
-        scan = Scan(source, parameters, self._columns[source.table], parts)
+        spec = replace(source.spec, reduction=join.key_set)
+        scan = Scan(spec, parameters, self._columns[source.table], parts)
         try:
-            key_filter = KeyFilter(join.source_key.type, collect_keys(scan, join.keys_sql, owner))
+            keys = collect_keys(scan, owner)
         except RefusedError as error:
             if not _is_repeated_as_one_job(error):
                 raise
             # Released whole, as by a node
             return self._release_fragments([replace(target, owner=owner)], parameters)[0]
-        sql = format_filtered_sql(target.sql, join.condition_sql)
-        fragment = replace(target, owner=owner, sql=sql)
-        return self._release_fragments([fragment], parameters, key_filter=key_filter)[0]
+        fragment = _add_key_match(replace(target, owner=owner), join.key_match)
+        return self._release_fragments([fragment], parameters, join_keys=keys)[0]
 
     def run_with_reuse(self, origin, label, statement):
         """Return the run that saves the step `label`, and each later one that reuses the step."""
@@ -300,11 +303,10 @@ class InProcessTarget:
         database.apply_settings(threads=1)  # As in a scanner
         inputs, checksums = [], []
         for fragment in fragments:
-            if fragment.deduplicated_sql and not is_measured and "key_filter" not in fields:
-                fragment = replace(fragment, sql=fragment.deduplicated_sql)
+            spec = (fragment if is_measured else fragment.apply_reduction()).spec
             for owner in [fragment.owner] if fragment.owner else OWNERS:
                 parts = self._parts[fragment.table][owner]
-                scan = Scan(fragment, parameters, self._columns[fragment.table], parts, **fields)
+                scan = Scan(spec, parameters, self._columns[fragment.table], parts, **fields)
                 file, segments, hasher = self._create_file(), [], hashlib.sha256()
                 for segment, data in iter_segments(scan, owner, is_compressed=owner == OWNERS[0]):
                     file.write(bytes(data).ljust(segment.padded_byte_count, b"\0"))
@@ -341,6 +343,10 @@ class InProcessTarget:
 def describe_table(paths):
     """Return the columns of the widest part. The others predate some of them."""
     return max((describe_part(str(path)) for items in paths.values() for path in items), key=len)
+
+
+def _add_key_match(fragment, key_match):
+    return replace(fragment, spec=replace(fragment.spec, key_match=key_match))
 
 
 def _is_repeated_as_one_job(error):

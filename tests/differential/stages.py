@@ -7,11 +7,11 @@ from collections import defaultdict
 from consentry.escrow.compute.stages import compute_task
 from consentry.escrow.compute.task_shares import SHARE_COUNT_MAX, list_divisions
 from consentry.ir.plan import Plan
-from consentry.ir.stages import format_fragment_hash
 from consentry.owner.scan.evaluation import iter_bucket_segments
+from consentry.owner.scans import create_bucket_hash
 from consentry.wire.contract import Conditions
 from consentry.workers import database
-from consentry.workers.interface import BucketHash, Relation, Scan, StageTask
+from consentry.workers.interface import Relation, Scan, StageTask
 from consentry.workers.messages import (
     BucketSegment,
     ComputeRequest,
@@ -40,12 +40,12 @@ class StageRunner:
     def release_fragment(self, fragment, keys, layout, table_columns, parts_by_owner):
         database.set_lossless_export(True)  # As in a scanner
         self._fragments[fragment.name] = fragment
-        sql, version = format_fragment_hash(keys, layout), self._plan.engine_version
-        bucket_hash = BucketHash(sql, self._bucket_count, version)
+        version = self._plan.engine_version
+        bucket_hash = create_bucket_hash(keys, layout, self._bucket_count, version)
         pieces = self._pieces[fragment.name]
         for owner in [fragment.owner] if fragment.owner else OWNERS:
             scan = Scan(
-                fragment, self._parameters, table_columns, parts_by_owner[owner], bucket_hash
+                fragment.spec, self._parameters, table_columns, parts_by_owner[owner], bucket_hash
             )
             file, items = self._create_file(), []
             for bucket, (segment, data) in iter_bucket_segments(scan, owner, owner == OWNERS[0]):

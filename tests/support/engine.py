@@ -15,12 +15,14 @@ from msgspec.structs import replace
 
 from consentry.contracts.parameters import create_parameters
 from consentry.engine.service import WorkerEngine
-from consentry.ir.plan import Column, Fragment, PlanRequest, TableSchema
+from consentry.ir.plan import Column, PlanRequest, TableSchema
+from consentry.ir.scans import Output, ScanExpression, ScanSpec
 from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.identity import MemberInfo, NodeAddress, NodeId, Roster
 from consentry.model.part_files import PartFile
 from consentry.node.certificates import create_authority, issue_node_certificate
 from consentry.owner.scan.evaluation import iter_segments
+from consentry.planner.api import create_plan
 from consentry.runtime.environment import Environment
 from consentry.runtime.tasks import gather_or_cancel
 from consentry.streams.codec.segments import decode_segment
@@ -92,9 +94,21 @@ async def run_members(directory, fork_server, owner_count=1, **options):
 
 
 def create_scan(sql, columns=(("n", "BIGINT"),)):
-    """Return a scan of `sql` over an empty table."""
+    """Return a scan that outputs any query, such as one that never ends, over an empty table."""
     columns = tuple(Column(*column) for column in columns)
-    return Scan(Fragment("_fragment_0", None, "t", sql, columns, ()), (), columns, ())
+    # The comment removes the rest of the statement that the spec renders.
+    first = Output(columns[0], ScanExpression(f"* FROM ({sql}) --", columns[0].type))
+    return Scan(ScanSpec("t", (first, *map(Output, columns[1:])), ()), (), columns, ())
+
+
+def plan_scan(sql, *paths, parameters=None, columns=None):
+    """Return the planner's scan for `sql`, in which `alliance.t` has the Parquet files `paths`."""
+    parameters = create_parameters(parameters or {})
+    columns = columns or describe_part(str(paths[0]))
+    types = tuple((item.name, item.type) for item in parameters if f"${item.name}" in sql)
+    plan = create_plan(PlanRequest((("sql", sql),), (TableSchema(None, "t", columns),), types))
+    spec = plan.fragments[-1].apply_reduction().spec
+    return Scan(spec, parameters, columns, create_part_files(*paths))
 
 
 def create_part_files(*paths):
@@ -144,7 +158,7 @@ async def stage_job(escrow, owners, workspace, sql, *, parameters=None, saved_st
     plan = await escrow.engine.create_plan(request)
 
     async def pull(fragment, owner):
-        scan = Scan(fragment, parameters, columns, create_part_files(*owner.get_part_paths()))
+        scan = Scan(fragment.spec, parameters, columns, create_part_files(*owner.get_part_paths()))
         stream = await workspace.pull(owner.node, encode(scan), is_large=is_large)
         return StagedInput(fragment.name, owner.name, *stream.parts)
 

@@ -193,7 +193,7 @@ class InputRequest(Struct, frozen=True):
     fragment_name: str
     part_range: PartRange = PartRange()
     keys: JoinKeys | None = None  # For the target of a `KeyFlow`
-    is_first_hop: bool = False  # With `keys`: asks for `KeyFlow.first_hop_sql`
+    is_first_hop: bool = False  # With `keys`: sets `KeyMatch.is_first_hop`
     is_matched: bool = False  # For the target of a `LocalJoin`, whose check has passed
     is_repeatable: bool = False  # Asks for the same rows from any replica, so for no local join
     # Asks for a selection of cells instead of rows, and lists those that the node holds

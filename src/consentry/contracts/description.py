@@ -8,7 +8,8 @@ from typing import Any
 
 from consentry.contracts.hashes import get_function_hash
 from consentry.contracts.parameters import get_python_value
-from consentry.ir.plan import JOIN_KEY_COUNT_MAX, RESULT_QUERY, Fragment
+from consentry.ir.plan import JOIN_KEY_COUNT_MAX, RESULT_QUERY
+from consentry.ir.scans import ScanSpec
 from consentry.model.durations import format_duration
 from consentry.model.errors import RefusalReason, RefusedError
 from consentry.wire.contract import Contract, GroupSizeWaiver
@@ -72,12 +73,12 @@ def is_data_failure(error: RefusedError) -> bool:
     return error.reason is RefusalReason.EXECUTION_FAILED and "failed on the data" in str(error)
 
 
-def describe_fragment_failure(fragment: Fragment, owner: str) -> str:
-    """Return why `fragment` may have failed. The text depends on the contract, never on a row."""
+def describe_scan_failure(spec: ScanSpec, owner: str) -> str:
+    """Return why `spec` may have failed. The text depends on the contract, never on a row."""
     message = f"a fragment failed on the data of {owner}; check its casts and arithmetic"
-    if "TIMESTAMP_NS" in (fragment.row_filter or ""):
+    if spec.casts_to_nanoseconds:
         message += (
-            f". Its filter on {fragment.table} compares with a TIMESTAMP_NS, which fails for a "
+            f". Its filter on {spec.table} compares with a TIMESTAMP_NS, which fails for a "
             "value outside the years 1678 to 2261, even in a row that a join would drop; compare "
             "with a TIMESTAMP instead"
         )

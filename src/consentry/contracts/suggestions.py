@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from consentry.ir.plan import Fragment, Plan
+from consentry.ir.scans import NotNull
 from consentry.wire.contract import Contract
 
 _TIME_TYPES = ("TIMESTAMP",)  # A DATE is more often an attribute than the time of an event
@@ -31,11 +32,10 @@ def _suggest_time_ranges(contract: Contract, plan: Plan) -> Iterator[str]:
 
 
 def _is_unbounded(fragment: Fragment, time_columns: list[str]) -> bool:
-    bounds = (term for term in fragment.inferred_terms if not term.text.endswith("IS NOT NULL"))
-    has_bound = any(name in time_columns for term in bounds for name in term.columns)
-    return not (
-        fragment.row_filter or fragment.aggregates or fragment.deduplicated_sql or has_bound
-    )
+    spec = fragment.spec
+    bounds = (term for term in spec.inferred_terms if not isinstance(term.predicate, NotNull))
+    has_bound = any(name in time_columns for term in bounds for name in term.expression.columns)
+    return not (spec.stated_terms or spec.is_aggregated or fragment.reduction or has_bound)
 
 
 def _suggest_owner_joins(plan: Plan) -> Iterator[str]:
@@ -43,7 +43,7 @@ def _suggest_owner_joins(plan: Plan) -> Iterator[str]:
         source, target = map(plan.get_fragment, (join.source_fragment, join.target_fragment))
         if join.check is not None and source.owner is None and target.owner is None:
             yield (
-                f"If {source.table}.{join.source_key.name} always refers to the same owner's "
+                f"If {source.table}.{join.source_key} always refers to the same owner's "
                 f"{target.table}, also join these tables on _owner. Each owner can then leave out "
                 f"its unmatched {target.table} without a check."
             )

@@ -6,7 +6,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from consentry.ir.plan import OWNER_COLUMN_NAME, Column
+from consentry.ir.columns import OWNER_COLUMN_NAME, Column
 from consentry.model.errors import ConflictError, InvalidRequestError
 from consentry.wire.api import Name
 from consentry.wire.storage import TableInfo

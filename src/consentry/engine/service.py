@@ -21,6 +21,7 @@ from consentry.ir.plan import (
     PlanRequest,
     ReuseRequest,
 )
+from consentry.ir.scans import KeySet
 from consentry.ir.stages import FragmentKeys, StagePlan, StageRequest
 from consentry.model.encoding import encode
 from consentry.model.errors import InvalidRequestError, UnavailableError
@@ -176,9 +177,9 @@ class WorkerEngine:
         return await self._scanners.count_rows(scan)
 
     async def collect_own_keys(
-        self, scan: Scan, keys_sql: str, target_bytes: float
+        self, scan: Scan, key_set: KeySet, target_bytes: float
     ) -> JoinKeys | None:
-        return await self._scanners.collect_own_keys(scan, keys_sql, target_bytes)
+        return await self._scanners.collect_own_keys(scan, key_set, target_bytes)
 
     async def run_task(
         self, function: str, arguments: tuple[object, ...], result_type: type[ResultT]

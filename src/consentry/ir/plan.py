@@ -8,21 +8,15 @@ from typing import Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
-from consentry.model.sql import quote_identifier
+from consentry.ir.columns import Column as Column
+from consentry.ir.scans import Distinct, KeyMatch, KeyRange, KeySet, Limit, ScanSpec
 
-OWNER_COLUMN_NAME = "_owner"
 ColumnUse = Literal["join", "filter", "group", "aggregate", "output"]
 
 STAGED_ROW_ID = "__consentry_row"  # A unique BIGINT column that the escrow adds to a fragment
 MIN_GROUP_SIZE_PARAMETER = "_min_group_size"  # The escrow binds it to the strictest condition
 RESULT_QUERY = "sql"  # Name of the query that comes from the contract's `sql` field
-JOIN_KEYS_RELATION = "join_keys"  # What an owner calls the keys that it receives
 JOIN_KEY_COUNT_MAX = 1_000_000  # With more keys, none is sent and owners release the whole fragment
-
-
-class Column(Struct, frozen=True):
-    name: str
-    type: str  # DuckDB type name
 
 
 class Parameter(Struct, frozen=True):
@@ -75,59 +69,45 @@ class FormRequest(Struct, frozen=True):
     has_min_group_size: bool = True  # If false, only an `aggregate` limit applies
 
 
-class FilterTerm(Struct, frozen=True):
-    """A conjunct of a fragment's row filter."""
-
-    text: str  # Readable; a disjunction is in parentheses
-    columns: tuple[str, ...]  # The table columns that it reads
-
-
 class Fragment(Struct, frozen=True, omit_defaults=True):
     """What leaves an owner. `owner` is None if every owner releases this fragment."""
 
     name: str  # Relation name in the escrow: the union over owners, plus `_owner` if owner is None
     owner: str | None
-    table: str
-    sql: str  # SELECT over the relation `source`; may use contract parameters and `$_owner`
-    columns: tuple[Column, ...]  # Output of `sql`
-    source_columns: tuple[str, ...]  # Table columns whose values or aggregates leave the owner
-    count_sql: str = ""  # Counts the rows of `source` that pass the row filter
-    row_filter: str | None = None  # Readable form of the WHERE clause of `sql`
-    # Readable partial aggregates. If present, `sql` may run on any split of the table's rows.
-    aggregates: tuple[str, ...] = ()
-    group_by: tuple[str, ...] = ()
-    filter_terms: tuple[FilterTerm, ...] = ()  # The conjuncts of `row_filter`
-    # `sql` also applies these, which drop only rows that cannot affect the result. Flows and
-    # `count_sql` ignore them.
-    inferred_terms: tuple[FilterTerm, ...] = ()
-    pruning_sql: str | None = None  # `count_sql` with `inferred_terms`, if there are any
-    # `sql` without duplicate rows, or rows past a LIMIT. The result is the same, unlike the sizes
-    # of its groups, so this replaces `sql` unless a condition has a minimum group size.
-    deduplicated_sql: str | None = None
-    is_unordered: bool = False  # The order of the rows cannot affect the result
-    # (column, unit) pairs. The result is the same if any value is truncated to that unit.
-    time_units: tuple[tuple[str, str], ...] = ()
+    spec: ScanSpec
+    # It keeps the result, but not the sizes of its groups. So it becomes part of `spec` only if no
+    # condition has a minimum group size: see `apply_reduction`.
+    reduction: Distinct | Limit | None = None
 
     @property
-    def truncated_sql(self) -> str:
-        """`sql` with `time_units` applied. Truncating the earliest TIMESTAMP would overflow."""
-        items = ", ".join(
-            f"coalesce(TRY(date_trunc('{unit}', {name})), {name}) AS {name}"
-            for column_name, unit in self.time_units
-            for name in [quote_identifier(column_name)]
-        )
-        return f"SELECT * REPLACE ({items}) FROM (\n{self.sql}\n)" if items else self.sql
+    def table(self) -> str:
+        return self.spec.table
 
     @property
-    def is_grouped(self) -> bool:
-        """Whether one scan of many parts outputs fewer rows than a scan of each does."""
-        is_unmeasured = self.deduplicated_sql is not None and self.deduplicated_sql in self.sql
-        return bool(self.aggregates or self.group_by) or is_unmeasured
+    def columns(self) -> tuple[Column, ...]:
+        return self.spec.columns
 
+    @property
+    def source_columns(self) -> tuple[str, ...]:
+        return self.spec.source_columns
 
-def format_filtered_sql(sql: str, condition: str) -> str:
-    """Return a fragment's `sql` over only the rows of `source` that satisfy `condition`."""
-    return f"WITH source AS (SELECT * FROM source WHERE {condition}) SELECT * FROM ({sql})"
+    @property
+    def row_filter(self) -> str | None:
+        return self.spec.row_filter
+
+    @property
+    def aggregates(self) -> tuple[str, ...]:
+        """The partial aggregates, as officers read them."""
+        return tuple(output.text for output in self.spec.outputs if output.is_aggregate)
+
+    @property
+    def group_by(self) -> tuple[str, ...]:
+        return tuple(output.text for output in self.spec.grouping_keys)
+
+    def apply_reduction(self) -> "Fragment":
+        if self.reduction is None:
+            return self
+        return replace(self, spec=replace(self.spec, reduction=self.reduction))
 
 
 class Step(Struct, frozen=True):
@@ -189,16 +169,12 @@ class KeyFlow(Struct, frozen=True, omit_defaults=True):
     target_fragment: str
     target_column: str  # A column's name, or a readable expression
     keys_sql: str  # At the escrow: SELECT over staged fragments, with the one column `key`
-    reduced_sql: str  # Replaces the target's `sql`; also reads `JOIN_KEYS_RELATION`
+    key_match: KeyMatch  # Narrows the target
     source_key: Column | None = None  # If the keys are values of an expression: its text and type
-    # Set if `keys_sql` reads the target too. The escrow then asks for these rows, and for those of
-    # `reduced_sql` with each hop's new keys, until there is none. No row is in two answers.
-    first_hop_sql: str | None = None
+    # `keys_sql` reads the target too. The escrow then asks for the first hop, and for the rows of
+    # each hop's new keys, until there is none. No row is in two answers.
+    is_traced: bool = False
     other_inputs: tuple[str, ...] = ()  # The fragments that `keys_sql` reads besides the source
-
-    @property
-    def key_type(self) -> str:
-        return (self.source_key or self.source_column).type
 
 
 class KeyCheck(Struct, frozen=True):
@@ -206,7 +182,10 @@ class KeyCheck(Struct, frozen=True):
 
     proof: Fragment  # The target's keys
     sql: str  # At the escrow: SELECT over the source and `proof`. A row is a counterexample
-    has_ranges: bool  # `proof` has only the lowest and highest keys
+
+    @property
+    def has_ranges(self) -> bool:
+        return isinstance(self.proof.spec.reduction, KeyRange)
 
 
 class LocalJoin(Struct, frozen=True):
@@ -216,11 +195,11 @@ class LocalJoin(Struct, frozen=True):
     """
 
     source_fragment: str
-    source_key: Column  # A column or a readable expression
+    source_key: str  # A column's name, or a readable expression
     target_fragment: str
     target_key: str
-    keys_sql: str  # At the owner: SELECT over the source's table, with the one column `key`
-    condition_sql: str  # On the target's table; reads those keys as `JOIN_KEYS_RELATION`
+    key_set: KeySet  # Reduces the source's scan to the keys
+    key_match: KeyMatch  # Narrows the target
     check: KeyCheck | None  # None if the query joins only rows of the same owner
 
 
@@ -265,16 +244,13 @@ class Plan(Struct, frozen=True, omit_defaults=True):
         """Return the fragments of `owner`, which must be one of the contract's owners."""
         return [fragment for fragment in self.fragments if fragment.owner in (None, owner)]
 
-    def apply_deduplicated_sql(self) -> "Plan":
+    def apply_reductions(self) -> "Plan":
         """Return the plan that owners release from if no condition has a minimum group size."""
-        fragments = (
-            replace(item, sql=item.deduplicated_sql or item.sql) for item in self.fragments
-        )
-        return replace(self, fragments=tuple(fragments))
+        return replace(self, fragments=tuple(item.apply_reduction() for item in self.fragments))
 
     def create_key_plan(self, flow: KeyFlow) -> "Plan":
         """Return the plan whose result is the keys of `flow`."""
-        query = Query(RESULT_QUERY, flow.keys_sql, (Column("key", flow.key_type),))
+        query = Query(RESULT_QUERY, flow.keys_sql, (Column("key", flow.key_match.key_type),))
         fragments = map(self.get_fragment, (flow.source_fragment, *flow.other_inputs))
         return Plan(tuple(fragments), (query,), ())
 

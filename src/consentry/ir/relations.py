@@ -5,8 +5,9 @@ from dataclasses import dataclass, field, replace
 from functools import cached_property
 from typing import Literal
 
+from consentry.ir.columns import OWNER_COLUMN_NAME, Column
 from consentry.ir.expressions import Expression, create_columns
-from consentry.ir.plan import OWNER_COLUMN_NAME, STAGED_ROW_ID, Column, TableSchema
+from consentry.ir.plan import STAGED_ROW_ID, TableSchema
 
 OWNER_COLUMN = Column(OWNER_COLUMN_NAME, "VARCHAR")
 # Numbers the rows of a scan in the escrow. It measures group sizes and never leaves an owner.

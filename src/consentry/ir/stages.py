@@ -20,6 +20,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from consentry.ir.plan import Column, Plan, PlanRequest, ReusedStep, ReuseRequest, Step
+from consentry.ir.scans import ScanExpression
 from consentry.model.errors import ConflictError
 
 # A stage's SQL may use this parameter. Each of the stage's tasks binds another integer to it.
@@ -37,7 +38,7 @@ class FragmentKeys(Struct, frozen=True):
     """The expressions by which a fragment can be hashed. They follow from the contract alone."""
 
     fragment_name: str
-    expressions: tuple[str, ...]  # Over the fragment's output columns; may use contract parameters
+    expressions: tuple[ScanExpression, ...]  # Over the fragment's output columns
     # These place a row that no key places. None is a partial aggregate, which depends on the scan.
     spread_columns: tuple[str, ...]
 
@@ -152,7 +153,7 @@ def format_hash(keys: Sequence[str], spread_columns: Sequence[str] = ()) -> str:
 
 
 def format_fragment_hash(keys: FragmentKeys, layout: FragmentLayout) -> str:
-    """Return the hash that an owner evaluates on the output of the fragment's `sql`.
+    """Return the hash that an owner evaluates on the fragment's output.
 
     `keys` must come from the owner's own planner. Raises `ConflictError` for an invalid `layout`.
     """
@@ -163,7 +164,7 @@ def format_fragment_hash(keys: FragmentKeys, layout: FragmentLayout) -> str:
         )
     if not layout.key_indexes:
         return format_hash(keys.spread_columns or ["0"])
-    expressions = [keys.expressions[index] for index in layout.key_indexes]
+    expressions = [keys.expressions[index].sql for index in layout.key_indexes]
     return format_hash(expressions, keys.spread_columns if layout.spreads_nulls else ())
 
 

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from consentry.consent.messages import InputRequest
 from consentry.consent.resources import Resources
-from consentry.ir.plan import Plan
+from consentry.ir.plan import Fragment
 from consentry.model.encoding import encode
 from consentry.protocol.retaining import OwnerState, grant_cells, select_column_terms
 from consentry.wire.consent import Attempt, Permit
@@ -35,21 +35,21 @@ class CellRelease:
 
 
 def select_cell_terms(
-    permit: Permit, request: InputRequest, scan: Scan
+    permit: Permit, fragment: Fragment, request: InputRequest, scan: Scan
 ) -> dict[str, RetentionTerm]:
     """Return no term if the rows should be sent afresh. `permit` is this member's own."""
-    fragment, estimate = scan.fragment, scan.estimate
+    spec, estimate = scan.spec, scan.estimate
     if request.cells is None:
         return {}
-    if fragment.aggregates or fragment.group_by:
-        is_suitable = scan.key_filter is None
+    if spec.is_aggregated:
+        is_suitable = spec.key_match is None
     elif request.part_range.part_ids:  # The estimate of the whole input has chosen cells.
         is_suitable = True
     elif estimate is None:
-        is_suitable = not fragment.is_grouped
+        is_suitable = not spec.is_grouped
     else:
-        factor = _ROWS_PER_DISTINCT_ROW_MAX if fragment.is_grouped else ROWS_PER_SELECTED_ROW_MAX
-        is_suitable = factor * estimate.output_row_bytes >= _VALUE_BYTES * len(fragment.columns)
+        factor = _ROWS_PER_DISTINCT_ROW_MAX if spec.is_grouped else ROWS_PER_SELECTED_ROW_MAX
+        is_suitable = factor * estimate.output_row_bytes >= _VALUE_BYTES * len(spec.columns)
     has_join_keys = request.keys is not None
     return select_column_terms(permit.retention, fragment, has_join_keys) if is_suitable else {}
 
@@ -58,27 +58,23 @@ def create_cell_release(
     resources: Resources,
     state: OwnerState,
     contract: Contract,
-    plan: Plan,
     attempt: Attempt,
     terms: Mapping[str, RetentionTerm],
     request: InputRequest,
     scan: Scan,
 ) -> CellRelease:
     """`scan` is what a fresh release would evaluate, and `terms` are from `select_cell_terms`."""
-    fragment, part_ids = scan.fragment, {part.blob_id for part in scan.parts}
-    derivation = find_derivation(fragment) or ""
+    spec, part_ids = scan.spec, {part.blob_id for part in scan.parts}
+    derivation = find_derivation(spec) or ""
     grant = grant_cells(terms, request.cells or (), state)
     fills = {
         name: (term.term_id, state.now + term.retention_seconds)
         for name, term in grant.terms.items()
         if contract.retain_inputs
     }
-    conditions = (j.condition_sql for j in plan.local_joins if j.target_fragment == fragment.name)
     cells = CellScan(
-        filter_sql=fragment.count_sql if derivation else fragment.pruning_sql or fragment.count_sql,
-        condition_sql=next(conditions) if scan.key_filter and not request.keys else None,
         derivation=derivation,
-        secret=resources.signer.derive_key(encode(("cells", attempt.escrow, fragment.table))),
+        secret=resources.signer.derive_key(encode(("cells", attempt.escrow, spec.table))),
         contract_id=attempt.contract_id,
         retained={
             index: item
@@ -90,8 +86,8 @@ def create_cell_release(
     reused = tuple(dict.fromkeys(name for item in cells.retained.values() for name in item.columns))
     expiries = {name: expires_at for name, (_, expires_at) in fills.items()}
     if derivation:  # The audit trail names the table's columns.
-        reused = fragment.source_columns if reused else ()
-        expiries = {name: time for time in expiries.values() for name in fragment.source_columns}
+        reused = spec.source_columns if reused else ()
+        expiries = {name: time for time in expiries.values() for name in spec.source_columns}
     scan = _discount_retained_rows(replace(scan, cells=cells))
     return CellRelease(scan, list(grant.guard), RetentionNote(reused, expiries))
 
@@ -102,7 +98,7 @@ def _discount_retained_rows(scan: Scan) -> Scan:
         return scan
     retained = scan.cells.retained.values()
     complete = {(item.part_id, n) for item in retained if item.is_complete for n in item.columns}
-    columns = scan.fragment.columns
+    columns = scan.spec.columns
     missing_count = sum(
         row_count * sum((part.blob_id, column.name) not in complete for column in columns)
         for part, row_count in zip(scan.parts, estimate.row_counts, strict=True)

@@ -21,7 +21,7 @@ from consentry.model.identity import NodeId
 from consentry.owner.cells import create_cell_release, select_cell_terms
 from consentry.owner.part_ranges import estimate_inputs
 from consentry.owner.request_keys import RequestKeys
-from consentry.owner.scans import add_bucket_hash, create_release_scan
+from consentry.owner.scans import add_bucket_hash, create_release_scan, get_own_fragment
 from consentry.protocol.containment import find_key_flow
 from consentry.protocol.issuing import check_members
 from consentry.protocol.releasing import FragmentContent, authenticate_permits
@@ -91,17 +91,20 @@ class FragmentSender:
         snapshots = get_permitted_snapshots(attempt, resources.member, permits[resources.member])
         conditions = [contract.conditions, *(permit.conditions for permit in permits.values())]
         is_unmeasured = all(item.allows_single_values for item in conditions)
-        released = plan.plan.apply_deduplicated_sql() if is_unmeasured else plan.plan
+        released = plan.plan.apply_reductions() if is_unmeasured else plan.plan
+        names = (item.fragment_name for item in request.inputs)
+        fragments = [get_own_fragment(released, resources.member, name) for name in names]
         preparation = gather_or_cancel(
             create_release_scan(
                 resources,
                 contract,
                 released,
                 snapshots,
+                fragment,
                 item,
                 is_repeatable=item.is_repeatable or request.buckets is not None,
             )
-            for item in request.inputs
+            for fragment, item in zip(fragments, request.inputs, strict=True)
         )
         scans = await stream.run_until_reset(preparation)
         with resources.tables.repair_on_corruption([part for item in scans for part in item.parts]):
@@ -109,12 +112,14 @@ class FragmentSender:
                 estimation = gather_or_cancel(map(resources.engine.estimate_scan, scans))
                 scans = await stream.run_until_reset(estimation)
             else:
-                scans = [await add_bucket_hash(resources, contract, scans[0], buckets)]
+                scans = [
+                    await add_bucket_hash(resources, contract, fragments[0], scans[0], buckets)
+                ]
             estimates, own = None, permits[resources.member]
             terms = {
                 index: column_terms
                 for index, item in enumerate(request.inputs)
-                if (column_terms := select_cell_terms(own, item, scans[index]))
+                if (column_terms := select_cell_terms(own, fragments[index], item, scans[index]))
             }
             if request.unannounced_bytes_max is not None:
                 node_count = len(resources.environment.roster.get_member(resources.member).nodes)
@@ -125,7 +130,7 @@ class FragmentSender:
                     origin_ids = (cells.contract_id for cells in item.cells or ())
                     state, scan = await self._terms.read_state(origin_ids), scans[index]
                     cells = create_cell_release(
-                        resources, state, contract, released, attempt, terms[index], item, scan
+                        resources, state, contract, attempt, terms[index], item, scan
                     )
                     scans[index], notes[index] = cells.scan, cells.note
                     guard = list(dict.fromkeys(guard + cells.guard))
@@ -138,18 +143,18 @@ class FragmentSender:
                     attempt_id=permits[resources.member].attempt_id,
                     sender=resources.environment.node,
                     destination=stream.peer,
-                    table=scan.fragment.table,
-                    columns=scan.fragment.source_columns,
-                    row_filter=scan.fragment.row_filter,
-                    snapshot_id=snapshots[scan.fragment.table],
+                    table=fragment.table,
+                    columns=fragment.source_columns,
+                    row_filter=fragment.row_filter,
+                    snapshot_id=snapshots[fragment.table],
                     stream_id=stream_id,
                     buckets=str(buckets) if buckets else None,
                     retention=note,
-                    key_receivers=self._list_key_receivers(contract, released, scan.fragment.name)
+                    key_receivers=self._list_key_receivers(contract, released, fragment.name)
                     if is_unmeasured and not estimates
                     else (),
                 )
-                for scan, note in zip(scans, notes, strict=True)
+                for fragment, note in zip(fragments, notes, strict=True)
             ]
             async with self._log_releases(stream, records, permit_set, guard):
                 if buckets:

@@ -6,9 +6,9 @@ from msgspec.structs import replace
 
 from consentry.consent.approval.preconditions import create_scan
 from consentry.consent.resources import Resources
-from consentry.ir.plan import LocalJoin, Plan, format_filtered_sql
+from consentry.ir.plan import LocalJoin, Plan
 from consentry.wire.contract import Contract
-from consentry.workers.interface import JoinKeys, KeyFilter, Scan
+from consentry.workers.interface import JoinKeys, Scan
 
 _NO_KEYS = JoinKeys(b"[]", 0)
 
@@ -27,14 +27,9 @@ async def apply_local_join(
         source_scan = await create_scan(resources, contract, source, snapshots[source.table])
         with resources.tables.repair_on_corruption(source_scan.parts):
             found = await resources.engine.collect_own_keys(
-                source_scan, join.keys_sql, scan.estimate_output_bytes()
+                source_scan, join.key_set, scan.estimate_output_bytes()
             )
         if found is None:
             return scan
         keys = found
-    sql = format_filtered_sql(scan.fragment.sql, join.condition_sql)
-    return replace(
-        scan,
-        fragment=replace(scan.fragment, sql=sql),
-        key_filter=KeyFilter(join.source_key.type, keys),
-    )
+    return replace(scan, spec=replace(scan.spec, key_match=join.key_match), join_keys=keys)

@@ -42,8 +42,8 @@ def _estimate_input(scan: Scan, node_count: int) -> InputEstimate:
     count = max(
         filtered_bytes / _FILTERED_BYTES_PER_PART_RANGE, output_bytes / _OUTPUT_BYTES_PER_PART_RANGE
     )
-    if scan.key_filter is not None:
-        key_bytes = max(len(scan.key_filter.keys.data), 1)
+    if scan.join_keys is not None:
+        key_bytes = max(len(scan.join_keys.data), 1)
         count = min(count, filtered_bytes / (_FILTERED_BYTES_PER_KEY_BYTE * key_bytes))
     count = min(math.ceil(count), node_count)
     return InputEstimate(size_class, _list_part_range_starts(scan.estimate.row_counts, count))

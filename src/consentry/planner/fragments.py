@@ -1,6 +1,6 @@
 """Turns scans into fragments, and lets scans share a fragment where that releases nothing more."""
 
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -10,14 +10,17 @@ from consentry.ir.expressions import (
     UNKNOWN_TYPE_PREFIX,
     Expression,
     get_column_indexes,
-    is_comparison,
     iter_subexpressions,
 )
-from consentry.ir.plan import STAGED_ROW_ID, Column, FilterTerm, Fragment, TableSchema
+from consentry.ir.plan import STAGED_ROW_ID, Column, Fragment, TableSchema
 from consentry.ir.relations import OWNER_COLUMN, Scan, get_readable_columns
+from consentry.ir.scan_sql import format_conjunction
+from consentry.ir.scans import Output, ScanExpression, ScanSpec
 from consentry.planner.analysis.total_expressions import has_partial_operation
+from consentry.planner.scan_terms import create_term, hide_from_bounds
 
-_CONSTANT_COLUMN = Column("_row", "BOOLEAN")  # The content of a fragment that is only counted
+# The content of a fragment that is only counted
+_CONSTANT_OUTPUT = Output(Column("_row", "BOOLEAN"), ScanExpression("true", "BOOLEAN"))
 
 
 @dataclass
@@ -91,9 +94,12 @@ class ScanFragments:
         sql = f"SELECT {', '.join(items) or 1} FROM {source}"
         if filters := self.list_escrow_filters(scan):
             format_column = partial(self._format_column, scan)
-            sql += " WHERE " + _format_conjunction(
-                filters, lambda item: format_expression(item, format_column)
-            )
+            terms = [
+                (hide_from_bounds(item, text), has_partial_operation(item))
+                for item in filters
+                for text in [format_expression(item, format_column)]
+            ]
+            sql += f" WHERE {format_conjunction(terms)}"
         return sql
 
 
@@ -111,91 +117,27 @@ def format_null_column(column: Column) -> str:
     return f"CAST(NULL AS {column.type}) AS {format_identifier(column.name)}"
 
 
-def format_at_owner(scan: Scan, expression: Expression, *, is_readable: bool = False) -> str:
-    """Return `expression` over the relation `source`."""
-
-    def get_column_sql(index: int) -> str:
-        if index < len(scan.table.columns) or is_readable:
-            return format_identifier(scan.names[index])
-        return f"CAST(${OWNER_COLUMN.name} AS VARCHAR)"
-
-    return format_expression(expression, get_column_sql, is_readable=is_readable)
-
-
 def create_fragment(
-    name: str,
-    scan: Scan,
-    outputs: Sequence[tuple[Column, str]],
-    indexes: Collection[int],
-    suffix: str = "",
+    name: str, scan: Scan, outputs: Sequence[Output], indexes: Collection[int]
 ) -> Fragment:
-    """Return a fragment of `scan`. `outputs` holds (column, SQL) pairs that read `indexes`."""
-    source, row_filter = "FROM source", None
-    terms = tuple(_create_filter_term(scan, item) for item in scan.filters)
-    if scan.filters:
-        source += " WHERE " + _format_conjunction(scan.filters, partial(format_at_owner, scan))
-        row_filter = " AND ".join(term.text for term in terms)
-        if len(terms) == 1 and scan.filters[0].name == "OR":
-            row_filter = row_filter[1:-1]
-    items = (
-        sql if sql == (alias := format_identifier(column.name)) else f"{sql} AS {alias}"
-        for column, sql in outputs
+    """Return a fragment of `scan`, whose `outputs` read the columns `indexes`."""
+    spec = ScanSpec(
+        scan.table.table,
+        tuple(outputs),
+        tuple(scan.names[index] for index in sorted(_get_table_indexes(scan, indexes))),
+        tuple(create_term(scan, item) for item in scan.filters),
+        casts_to_nanoseconds=any(
+            (part.kind, part.type) == ("cast", "TIMESTAMP_NS")
+            for part in iter_subexpressions(*scan.filters)
+        ),
     )
-    return Fragment(
-        name=name,
-        owner=scan.table.owner,
-        table=scan.table.table,
-        sql=f"SELECT {', '.join(items)} {source}{suffix}",
-        columns=tuple(column for column, _ in outputs),
-        source_columns=_get_column_names(scan, indexes),
-        count_sql=f"SELECT count(*) {source}",
-        row_filter=row_filter,
-        filter_terms=terms,
-    )
-
-
-def _format_conjunction(
-    terms: Sequence[Expression], format_term: Callable[[Expression], str]
-) -> str:
-    """DuckDB reorders conjuncts, so a term that can fail is guarded by the others in a CASE."""
-    texts = [_format_term(term, format_term(term)) for term in terms]
-    failing = [text for text, term in zip(texts, terms, strict=True) if has_partial_operation(term)]
-    if not failing or len(texts) == 1:
-        return " AND ".join(texts)
-    total = [text for text in texts if text not in failing]
-    guards = " ".join(f"WHEN {text} IS NOT TRUE THEN false" for text in [*total, *failing[:-1]])
-    return " AND ".join([*total, f"CASE {guards} ELSE {failing[-1]} END"])
-
-
-def _format_term(term: Expression, sql: str) -> str:
-    """Hide a call of an unlisted function from the bounds of row groups.
-
-    DuckDB 2.0.1 derives wrong bounds for some, such as `date_part` of a TIMESTAMP_NS, and fails on
-    a comparison of a struct's field with NULL.
-    """
-    has_unlisted_call = any(
-        part.kind == "function" and not is_comparison(part) and has_partial_operation(part)
-        for part in iter_subexpressions(term)
-    )
-    return f"(coalesce({sql}, false))" if has_unlisted_call else f"({sql})"
-
-
-def _create_filter_term(scan: Scan, predicate: Expression) -> FilterTerm:
-    text = format_at_owner(scan, predicate, is_readable=True)
-    columns = _get_column_names(scan, get_column_indexes(predicate))
-    return FilterTerm(f"({text})" if predicate.name == "OR" else text, columns)
-
-
-def _get_column_names(scan: Scan, indexes: Iterable[int]) -> tuple[str, ...]:
-    return tuple(scan.names[index] for index in sorted(_get_table_indexes(scan, indexes)))
+    return Fragment(name, scan.table.owner, spec)
 
 
 def _create_row_fragment(selection: _Selection) -> Fragment:
-    columns = [selection.scan.table.columns[index] for index in sorted(selection.indexes)]
-    outputs = [(column, format_identifier(column.name)) for column in columns]
-    return create_fragment(
-        selection.name, selection.scan, outputs or [(_CONSTANT_COLUMN, "true")], selection.indexes
-    )
+    scan, indexes = selection.scan, selection.indexes
+    outputs = [Output(scan.table.columns[index]) for index in sorted(indexes)]
+    return create_fragment(selection.name, scan, outputs or [_CONSTANT_OUTPUT], indexes)
 
 
 def _get_key(scan: Scan) -> tuple[TableSchema, frozenset[Expression]]:

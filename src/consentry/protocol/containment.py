@@ -5,23 +5,15 @@ fragments, and if it uses no column in a new way. So a later planner may release
 contract, and never anything else. The comparison uses the very text that officers read.
 """
 
+from bisect import bisect_right
 from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from consentry.ir.plan import (
-    ColumnUsage,
-    FilterTerm,
-    Fragment,
-    KeyFlow,
-    LocalJoin,
-    Plan,
-    PlanRequest,
-)
+from consentry.ir.plan import ColumnUsage, Fragment, KeyFlow, LocalJoin, Plan, PlanRequest
+from consentry.ir.scans import TERM_SEPARATOR, ScanSpec, Term
 from consentry.model.sql import quote_identifier
 from consentry.wire.flows import Flows, FragmentFlow, JoinKeyFlow, create_flows, create_key_flow
-
-_TERM_SEPARATOR = " AND "
 
 
 def find_excess(computation: PlanRequest, flows: Flows, plan: Plan) -> str | None:
@@ -65,7 +57,7 @@ def find_key_flow(flows: Flows, plan: Plan, flow: KeyFlow) -> JoinKeyFlow | None
             and _is_computable(source, approved_source)
             and _is_computable(target, flows.get_fragment(approved.target_fragment))
             # Fewer keys would tell their receivers which rows pass the added filter.
-            and not _find_added_terms(source, approved_source)
+            and not _find_added_terms(source.spec, approved_source)
         ):
             return approved
     return None
@@ -75,7 +67,7 @@ def is_check_declared(flows: Flows, plan: Plan, join: LocalJoin) -> bool:
     """A plan may have other checks, as under a contract of an earlier release. They do not run."""
     source, target = map(plan.get_fragment, (join.source_fragment, join.target_fragment))
     return any(
-        (approved.source_key, approved.target_key) == (join.source_key.name, join.target_key)
+        (approved.source_key, approved.target_key) == (join.source_key, join.target_key)
         and _is_computable(source, flows.get_fragment(approved.source_fragment))
         and _is_computable(target, flows.get_fragment(approved.target_fragment))
         for approved in flows.key_checks
@@ -111,40 +103,44 @@ def _iter_excesses(computation: PlanRequest, flows: Flows, plan: Plan) -> Iterat
 def _is_computable(fragment: Fragment, approved: FragmentFlow) -> bool:
     if (fragment.owner, fragment.table) != (approved.owner, approved.table):
         return False
-    added_terms = _find_added_terms(fragment, approved)
+    added_terms = _find_added_terms(fragment.spec, approved)
     if added_terms is None:
         return False
     # The rows that an added term drops disclose the columns that it reads.
-    filter_columns = {name for term in added_terms for name in term.columns}
+    filter_columns = {name for term in added_terms for name in term.expression.columns}
     if not filter_columns.union(fragment.source_columns) <= set(approved.source_columns):
         return False
     if not approved.aggregates and not approved.group_by:
         return True
     keys = set(approved.group_by)
     return (
-        bool(fragment.aggregates or fragment.group_by)
+        fragment.spec.is_aggregated
         and set(fragment.aggregates) <= set(approved.aggregates)
         and set(fragment.group_by) <= keys
         and all(name in keys or quote_identifier(name) in keys for name in filter_columns)
     )
 
 
-def _find_added_terms(fragment: Fragment, approved: FragmentFlow) -> list[FilterTerm] | None:
-    """Return the terms of `fragment` that `approved` lacks, or None if it has any other text."""
-    if approved.row_filter == fragment.row_filter:
-        return list(fragment.inferred_terms)
-    added = {term.text: term for term in fragment.filter_terms}
+def _find_added_terms(spec: ScanSpec, approved: FragmentFlow) -> list[Term] | None:
+    """Return the terms of `spec` that `approved` lacks.
+
+    Returns None unless some stated terms, in any order, render as exactly the approved filter.
+    """
+    if approved.row_filter == spec.row_filter:
+        return spec.inferred_terms
     text = approved.row_filter or ""
-    if f"({text})" in added:  # A disjunction has parentheses only beside another term
-        text = f"({text})"
-    # No term is a conjunction, so none starts with another term and the separator.
-    lengths, start, end = set(map(len, added)), 0, -len(_TERM_SEPARATOR)
-    for piece in text.split(_TERM_SEPARATOR) if text else ():
-        end += len(_TERM_SEPARATOR) + len(piece)
-        if end - start in lengths and text[start:end] in added:
-            del added[text[start:end]]
-            start = end + len(_TERM_SEPARATOR)
-    return [*added.values(), *fragment.inferred_terms] if not text or start > len(text) else None
+    text = next((term.operand_text for term in spec.stated_terms if term.text == text), text)
+    text += TERM_SEPARATOR if text else ""
+    added = {term.operand_text + TERM_SEPARATOR: term for term in spec.stated_terms}
+    # No term is a conjunction, so no key starts with another. Of the keys that do not exceed a
+    # text, only the last can therefore be its prefix.
+    keys, length_max, offset = ["", *sorted(added)], max(map(len, added), default=0), 0
+    while offset < len(text):
+        key = keys[bisect_right(keys, text[offset : offset + length_max]) - 1]
+        if not text.startswith(key, offset) or added.pop(key, None) is None:
+            return None
+        offset += len(key)
+    return [*added.values(), *spec.inferred_terms]
 
 
 def _format_table(item: Fragment | FragmentFlow | ColumnUsage) -> str:

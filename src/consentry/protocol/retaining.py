@@ -62,7 +62,9 @@ def select_column_terms(
     aggregates need one term that covers all the table's columns behind them.
     """
     terms = [term for term in terms if term.table == fragment.table]
-    if not terms or has_join_keys or (derivation := find_derivation(fragment)) is None:
+    if not terms or has_join_keys:
+        return {}
+    if (derivation := find_derivation(fragment.apply_reduction().spec)) is None:
         return {}
     if derivation:
         names = {name.lower() for name in fragment.source_columns}

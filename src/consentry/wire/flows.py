@@ -76,7 +76,7 @@ def create_flows(plan: Plan) -> Flows:
         plan.column_usage,
         tuple(map(create_key_flow, plan.key_flows)),
         tuple(
-            KeyCheckFlow(j.source_fragment, j.source_key.name, j.target_fragment, j.target_key)
+            KeyCheckFlow(j.source_fragment, j.source_key, j.target_fragment, j.target_key)
             for j in plan.local_joins
             if j.check is not None
         ),
@@ -90,5 +90,5 @@ def create_key_flow(flow: KeyFlow) -> JoinKeyFlow:
         flow.target_fragment,
         flow.target_column,
         flow.source_key.name if flow.source_key else None,
-        flow.first_hop_sql is not None,
+        flow.is_traced,
     )

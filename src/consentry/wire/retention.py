@@ -4,17 +4,14 @@ import re
 
 from msgspec import Struct
 
-from consentry.ir.plan import Column, Fragment
+from consentry.ir.plan import Column
+from consentry.ir.scans import Distinct, ScanSpec
 from consentry.model.encoding import compute_digest
-from consentry.model.sql import quote_identifier
 
 ROW_INDEX_COLUMN = "file_row_number"  # DuckDB's name for the index of a row in its Parquet file
 # Of a sparser selection, sending the rows costs less than decoding the cells around them.
 ROWS_PER_SELECTED_ROW_MAX = 64
 
-_COUNT_PREFIX = "SELECT count(*) "
-_PARAMETER = re.compile(r"\$(?!_owner\b)")
-_LIMIT = re.compile(r"\bLIMIT\b")
 # Arrow can filter and reorder these without carrying values of other rows in shared buffers.
 _CELL_TYPE = re.compile(
     r"BOOLEAN|U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|FLOAT|DOUBLE|DECIMAL\([\d, ]+\)|VARCHAR|UUID"
@@ -79,46 +76,18 @@ class RetainedInput(Struct, frozen=True):
         return self.terms[0].table if self.terms else None
 
 
-def find_derivation(fragment: Fragment) -> str | None:
+def find_derivation(spec: ScanSpec) -> str | None:
     """Return how the `CellSet.derivation` of its cells starts, or None if it retains nothing."""
-    if not fragment.count_sql.startswith(_COUNT_PREFIX) or not all(
-        _CELL_TYPE.fullmatch(column.type) for column in fragment.columns
+    if not isinstance(spec.reduction, Distinct | None) or not all(
+        _CELL_TYPE.fullmatch(column.type) for column in spec.columns
     ):
         return None
-    if not (fragment.aggregates or fragment.group_by):
-        is_limited = _LIMIT.search(fragment.deduplicated_sql or "")
-        return None if is_limited or _find_selection(fragment) is None else ""
-    source = fragment.count_sql.removeprefix(_COUNT_PREFIX)
-    before, is_found, after = fragment.sql.rpartition(source)
-    if not is_found or has_parameter(before + after):
-        return None
-    return compute_digest((before, after, fragment.columns))[:32]
+    if not spec.is_aggregated:
+        return None if any(output.expression for output in spec.outputs) else ""
+    unfiltered = ScanSpec(spec.table, spec.outputs, (), tuple(spec.inferred_terms), spec.key_match)
+    return None if unfiltered.has_run_inputs else compute_digest(unfiltered)[:32]
 
 
 def has_derivation(cells: CellSet, derivation: str) -> bool:
     """`derivation` is from `find_derivation`."""
     return cells.derivation.startswith(derivation) if derivation else not cells.derivation
-
-
-def has_parameter(sql: str) -> bool:
-    """Return True if the value of `sql` may depend on a contract's parameters."""
-    return _PARAMETER.search(sql) is not None
-
-
-def format_remaining_sql(fragment: Fragment) -> str:
-    """Return a query over the selected cells `source`, for the rows of a fresh release."""
-    selection = _find_selection(fragment)
-    if selection is None or "$_owner" in fragment.sql.replace(selection, ""):
-        return "FROM source"
-    return fragment.sql.replace(selection, "FROM source")
-
-
-def _find_selection(fragment: Fragment) -> str | None:
-    """Return the statement in `fragment.sql` that filters the table, if it only selects columns."""
-    names = [column.name for column in fragment.columns]
-    if not names or sorted(names) != sorted(fragment.source_columns):
-        return None
-    items = ", ".join(f"(?:{re.escape(n)}|{re.escape(quote_identifier(n))})" for n in names)
-    source = re.escape(fragment.count_sql.removeprefix(_COUNT_PREFIX))
-    matches = re.findall(rf"SELECT {items} {source}(?=\)|\Z)", fragment.sql)
-    return str(matches[0]) if len(matches) == 1 else None

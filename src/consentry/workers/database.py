@@ -2,7 +2,7 @@
 
 import json
 import re
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import cache, lru_cache
 from typing import Any, TypeVar
@@ -149,14 +149,30 @@ def select_parameters(sql: str, values: Mapping[str, Any]) -> dict[str, Any]:
 
 
 def open_reader(cursor: Cursor, sql: str, values: Mapping[str, Any]) -> pyarrow.RecordBatchReader:
-    # `cursor.sql(...).to_arrow_reader()` ends in this call, after parsing and binding once more.
     parameters = select_parameters(sql, values) or None
-    return submit_query(
-        cursor,
-        sql,
-        parameters,
-        lambda: cursor._submit(sql, parameters, "stream", BATCH_ROW_COUNT).arrow_reader(),
-    )
+    return submit_query(cursor, sql, parameters, lambda: _stream_query(cursor, sql, parameters))
+
+
+def open_scan_reader(
+    cursor: Cursor, sql: str, values: Mapping[str, Any], parameter_names: Iterable[str]
+) -> pyarrow.RecordBatchReader:
+    """Like `open_reader`, for SQL from a `ScanSpec`, which has exactly `parameter_names`.
+
+    Such SQL has no window, range join, collation or qualified call, and so needs no inspection.
+    """
+    parameters = {name: values[name] for name in parameter_names} or None
+    try:
+        return _stream_query(cursor, sql, parameters)
+    except duckdb.InternalException:
+        with disable_optimizers(_OPTIONAL_REWRITES):
+            return _stream_query(cursor, sql, parameters)
+
+
+def _stream_query(
+    cursor: Cursor, sql: str, parameters: dict[str, Any] | None
+) -> pyarrow.RecordBatchReader:
+    # `cursor.sql(...).to_arrow_reader()` ends in this call, after parsing and binding once more.
+    return cursor._submit(sql, parameters, "stream", BATCH_ROW_COUNT).arrow_reader()
 
 
 @contextmanager

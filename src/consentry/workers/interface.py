@@ -15,6 +15,7 @@ from consentry.ir.plan import (
     PlanRequest,
     ReuseRequest,
 )
+from consentry.ir.scans import KeySet, ScanSpec
 from consentry.ir.stages import FragmentKeys, Stage, StagePlan, StageRequest
 from consentry.model.identity import NodeId
 from consentry.model.part_files import PartFile
@@ -37,6 +38,7 @@ class BucketHash(Struct, frozen=True):
     sql: str  # At an owner: from its own planner, never from a message
     bucket_count: int
     engine_version: str  # The worker raises `ConflictError` unless its DuckDB has this version
+    parameters: frozenset[str] = frozenset()  # At an owner: those that `sql` reads
 
 
 class JoinKeys(Struct, frozen=True):
@@ -46,13 +48,6 @@ class JoinKeys(Struct, frozen=True):
     count: int
 
 
-class KeyFilter(Struct, frozen=True):
-    """The content of the relation `JOIN_KEYS_RELATION`."""
-
-    key_type: str  # From the owner's own `KeyFlow`, never from a message
-    keys: JoinKeys
-
-
 class ScanEstimate(Struct, frozen=True):
     """Stays at the owner."""
 
@@ -60,15 +55,13 @@ class ScanEstimate(Struct, frozen=True):
     row_counts: tuple[int, ...]
     filter_row_bytes: float  # What the row filter reads of each such row
     output_row_bytes: float  # The Arrow size of the output, per such row
-    # For each part. If not empty, equal in all scans that compute the same rows from the part
-    content_keys: tuple[str, ...] = ()
+    # For each part: the indexes of those of `ScanSpec.terms` that all its rows pass
+    proved_terms: tuple[frozenset[int], ...] = ()
 
 
 class CellScan(Struct, frozen=True, kw_only=True):
     """Makes a scan output a selection, keys and missing cells, for `Workspace.load_cells`."""
 
-    filter_sql: str  # Counts the selected rows, like `Fragment.count_sql`
-    condition_sql: str | None  # Of a `LocalJoin` that narrows them
     derivation: str  # From `find_derivation`
     secret: bytes  # From which the keys of this table and escrow derive
     contract_id: str
@@ -77,14 +70,14 @@ class CellScan(Struct, frozen=True, kw_only=True):
 
 
 class Scan(Struct, frozen=True):
-    """Evaluates `fragment.sql` with the relation `source` bound to the given Parquet parts."""
+    """Evaluates `spec` over the given Parquet parts."""
 
-    fragment: Fragment
+    spec: ScanSpec
     parameters: tuple[Parameter, ...]
     table_columns: tuple[Column, ...]
     parts: tuple[PartFile, ...]  # May be empty. A damaged one raises `CorruptPartError`
     bucket_hash: BucketHash | None = None  # Only for `OutgoingStream.send_buckets`
-    key_filter: KeyFilter | None = None  # Required if `fragment.sql` reads `JOIN_KEYS_RELATION`
+    join_keys: JoinKeys | None = None  # Required by `spec.key_match`
     requester: str = ""  # "member/user". Requesters share the workers fairly
     estimate: ScanEstimate | None = None  # From `Engine.estimate_scan`
     part_range_count: int = (
@@ -432,9 +425,9 @@ class Engine(Protocol):
         """Return the number of table rows that pass the fragment's row filter."""
 
     async def collect_own_keys(
-        self, scan: Scan, keys_sql: str, target_bytes: float
+        self, scan: Scan, key_set: KeySet, target_bytes: float
     ) -> JoinKeys | None:
-        """Run a `LocalJoin.keys_sql` on the parts of `scan`. The keys stay at this node.
+        """Return the keys of the rows of `scan`, which stay at this node.
 
         Returns None if they are too many, if the statement fails, or if it would cost more than
         releasing `target_bytes`.

@@ -8,7 +8,9 @@ import threading
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import cache, lru_cache
+from typing import NamedTuple
 
+import pyarrow.parquet
 from fsspec import AbstractFileSystem
 
 from consentry.ir.plan import Column
@@ -28,6 +30,7 @@ _PROTOCOL = "part"
 URL_PREFIX = f"{_PROTOCOL}://"
 _CACHED_PART_COUNT_MAX = 8192
 _SMALL_READ_BYTES_MAX = 16 << 10
+_TRAILER_BYTES = 8  # A Parquet file ends with its footer's length and a magic number
 # A part is immutable. DuckDB trusts a cached footer only if the file is not recent.
 _MODIFIED_AT = datetime.datetime(2000, 1, 1, tzinfo=datetime.UTC)
 
@@ -100,6 +103,31 @@ def has_columns(part: PartFile, columns: Sequence[Column]) -> bool:
     """Return whether DuckDB resolves the name of each of `columns` to a column of the file."""
     names = set(map(_fold_ascii, _read_column_names(part)))
     return all(_fold_ascii(column.name) in names for column in columns)
+
+
+class Footer(NamedTuple):
+    row_count: int
+    has_trusted_statistics: bool
+    null_counts: dict[str, int]  # By name, of the flat columns that have a trusted count
+
+
+@lru_cache(maxsize=_CACHED_PART_COUNT_MAX)
+def read_footer(part: PartFile) -> Footer:
+    with mount_parts([part]):
+        reader = _PartReader(_mounts[part.blob_id])
+        reader.seek(part.byte_count - _TRAILER_BYTES)
+        byte_count = int.from_bytes(reader.read(4), "little") + _TRAILER_BYTES
+        reader.seek(max(part.byte_count - byte_count, 0))
+        metadata = pyarrow.parquet.read_metadata(pyarrow.BufferReader(reader.read(byte_count)))
+    if not _has_trusted_statistics(part):
+        return Footer(metadata.num_rows, False, {})
+    row_groups, null_counts = list(map(metadata.row_group, range(metadata.num_row_groups))), {}
+    for index, column in enumerate(metadata.schema):
+        if column.path == column.name and not column.max_repetition_level:
+            chunks = [row_group.column(index).statistics for row_group in row_groups]
+            if all(item is not None and item.has_null_count for item in chunks):
+                null_counts[sys.intern(column.name)] = sum(item.null_count for item in chunks)
+    return Footer(metadata.num_rows, True, null_counts)
 
 
 def _fold_ascii(name: str) -> bytes:

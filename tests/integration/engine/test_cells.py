@@ -15,10 +15,11 @@ from consentry.ir.plan import Column
 from consentry.owner.scan.cell_scans import iter_cell_segments
 from consentry.streams.codec.cells import CHUNK_ROW_COUNT
 from consentry.streams.codec.segments import decode_segment
+from consentry.wire.retention import find_derivation
 from consentry.workers import database
 from consentry.workers.interface import CellScan
 from consentry.workers.messages import SegmentFile
-from tests.support.engine import create_part_scan, read_scan
+from tests.support.engine import plan_scan, read_scan
 
 ROW_COUNT = 2 * CHUNK_ROW_COUNT + 1000
 
@@ -28,26 +29,17 @@ class Escrow:
         self.retained, self.files = [], {}
         self._part_path, self._create_file = part_path, create_file
 
-    def create_scan(self, names, condition, sql=None, columns=None):
-        """With `sql` and its `columns`, the scan has partial aggregates."""
-        scan, source = create_part_scan("", self._part_path), f"FROM source WHERE {condition}"
-        types = {column.name: column for column in scan.table_columns}
-        fragment = replace(
-            scan.fragment,
-            sql=sql.format(source) if sql else f"SELECT {', '.join(names)} {source}",
-            count_sql=f"SELECT count(*) {source}",
-            columns=columns or tuple(types[name] for name in names),
-        )
+    def create_scan(self, items, condition, table_columns=None):
+        sql = f"SELECT {', '.join(items)} FROM alliance.t WHERE {condition}"
+        scan = plan_scan(sql, self._part_path, columns=table_columns)
         cells = CellScan(
-            filter_sql=fragment.count_sql,
-            condition_sql=None,
-            derivation="aggregates" if sql else "",
+            derivation=find_derivation(scan.spec),
             secret=bytes(32),
             contract_id="contract",
             retained={index: stored.cells for index, (_, stored) in enumerate(self.retained)},
-            fills=dict.fromkeys(names, ("term", 1.0)),
+            fills={column.name: ("term", 1.0) for column in scan.spec.columns},
         )
-        return replace(scan, fragment=fragment, cells=cells)
+        return replace(scan, cells=cells)
 
     def load_rows(self, scan, remote_ids=(), target=None):
         """Return the loader's rows, and the number of bytes that the owner sent."""
@@ -55,7 +47,7 @@ class Escrow:
         segments = (segment for _, segment in iter_cell_segments(scan, "bank_01"))
         request = LoadRequest(
             data=SegmentFile(answer, loader._write_segments(answer, segments)),
-            columns=scan.fragment.columns,
+            columns=scan.spec.columns,
             retained=list(self.retained),
             files={key: file for key, file in self.files.items() if key not in remote_ids},
             copies=[],
@@ -125,8 +117,7 @@ def test_loaded_rows_equal_a_fresh_scan_whatever_is_retained(escrow, seed):
 def test_cells_of_another_type_are_sent_again_and_stay_usable(escrow):
     for is_retained in (False, True):
         for column in (Column("score", "INTEGER"), Column("score", "BIGINT")):
-            scan = escrow.create_scan(["score"], "id >= 0", columns=(column,))
-            scan = replace(scan, table_columns=(Column("id", "BIGINT"), column))
+            scan = escrow.create_scan(["score"], "id >= 0", (Column("id", "BIGINT"), column))
             rows, byte_count = escrow.load_rows(scan)
             assert rows == read_scan(replace(scan, cells=None))
             assert (byte_count < 300) == is_retained
@@ -167,8 +158,7 @@ def test_descriptor_with_more_rows_opens_nothing(escrow):
 
 def test_aggregates_and_rows_never_serve_each_other(escrow):
     def load_maximum(condition):
-        sql, columns = "SELECT max(id) AS id {}", (Column("id", "BIGINT"),)
-        return escrow.load_rows(escrow.create_scan(["id"], condition, sql, columns))[0]["id"][0]
+        return escrow.load_rows(escrow.create_scan(["max(id)"], condition))[0][0][0]
 
     escrow.load_rows(escrow.create_scan(["id"], "id >= 0"))
     assert load_maximum("id >= 0").as_py() == ROW_COUNT - 1

@@ -7,11 +7,11 @@ import pyarrow.parquet
 import pytest
 
 from consentry.escrow.compute.session import open_session
-from consentry.ir.plan import PlanRequest, TableSchema
+from consentry.ir.plan import PlanRequest
 from consentry.planner.api import create_plan
 from consentry.tables.mutation_tasks import count_matches, remove_range
 from consentry.tables.parquet_tasks import merge_parts
-from tests.support.engine import create_part_scan, read_scan
+from tests.support.engine import create_part_scan, plan_scan, read_scan
 
 ROWS_SQL = """FROM (VALUES
     (1, 'ISMAIL A', TIMESTAMP '2026-01-30 09:00', NULL),
@@ -46,10 +46,8 @@ def compute_column(sql, thread_count=1):
 )
 def test_owner_selects_and_deletes_the_matching_rows(tmp_path, column, condition, expected_ids):
     path = tmp_path / "part.parquet"
-    scan = create_scan(path, f"SELECT id, {column} {ROWS_SQL}")
-    queries = (("sql", f"SELECT id FROM alliance.t WHERE {condition}"),)
-    plan = create_plan(PlanRequest(queries, (TableSchema(None, "t", scan.table_columns),)))
-    scan = create_part_scan(plan.fragments[0].sql, path)
+    create_scan(path, f"SELECT id, {column} {ROWS_SQL}")
+    scan = plan_scan(f"SELECT id FROM alliance.t WHERE {condition}", path)
     for _ in range(3):  # The second scan decodes the part into a table
         assert read_scan(scan)[0].to_pylist() == expected_ids
     assert count_matches(scan.parts, scan.table_columns, condition, 0.0) == [len(expected_ids)]

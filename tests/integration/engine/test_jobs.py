@@ -7,7 +7,16 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from consentry.contracts.parameters import create_parameters
-from consentry.ir.plan import STAGED_ROW_ID, Column, Plan, PlanRequest, Query, ReusedStep, Step
+from consentry.ir.plan import (
+    STAGED_ROW_ID,
+    Column,
+    Fragment,
+    Plan,
+    PlanRequest,
+    Query,
+    ReusedStep,
+    Step,
+)
 from consentry.model.encoding import encode
 from consentry.model.errors import (
     InvalidContractError,
@@ -68,7 +77,7 @@ def test_every_type_survives_a_fragment_and_a_step(run_scenario):
 
     relation = duckdb.sql(ALL_TYPES_SQL)
     scan = create_scan(ALL_TYPES_SQL, zip(relation.columns, map(str, relation.types), strict=True))
-    columns = scan.fragment.columns
+    columns = scan.spec.columns
     # As text, because NaN is not equal to itself.
     sql = "SELECT COLUMNS(* EXCLUDE (_owner))::VARCHAR, typeof(COLUMNS(* EXCLUDE (_owner))) FROM {}"
     expected = duckdb.sql(sql.format(f"(SELECT *, '' AS _owner FROM ({ALL_TYPES_SQL}))"))
@@ -90,7 +99,7 @@ def test_every_type_survives_a_fragment_and_a_step(run_scenario):
             query = Query(
                 "sql", sql.format("_step_0"), (Column("c", "VARCHAR"),) * 2 * len(columns)
             )
-            plan = Plan((scan.fragment,), (query,), (), (step,))
+            plan = Plan((Fragment("_fragment_0", None, scan.spec),), (query,), (), (step,))
             inputs = (StagedInput("_fragment_0", owner.name, part),)
             output = await workspace.compute(replace(job, plan=plan, inputs=inputs))
         actual = await read_result(escrow, output.result)
@@ -360,6 +369,6 @@ def test_count_rows_applies_the_row_filter(run_scenario):
         path = owner.write_part(ROWS_SQL.format(100))
         async with open_workspace(escrow) as workspace:
             job = await stage_job(escrow, [owner], workspace, "FROM alliance.t WHERE key = 3")
-        scan = Scan(job.plan.fragments[0], (), describe_part(path), create_part_files(path))
+        scan = Scan(job.plan.fragments[0].spec, (), describe_part(path), create_part_files(path))
         assert await owner.engine.count_rows(scan) == 10
         assert await owner.engine.count_rows(replace(scan, parts=())) == 0

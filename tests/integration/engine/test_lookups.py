@@ -9,7 +9,7 @@ from consentry.model.part_files import CorruptPartError
 from consentry.owner.scan.estimates import estimate_scan
 from consentry.owner.scan.tasks import list_scan_tasks
 from consentry.workers import database, part_file_system
-from tests.support.engine import create_part_scan, read_scan
+from tests.support.engine import plan_scan, read_scan
 
 LOOKUP = "payer = 5 OR payee IN (7, 900001, 600000)"
 
@@ -32,12 +32,8 @@ def paths(tmp_path_factory):
 
 def create_lookup(paths, predicate, outputs="*"):
     database.set_lossless_export(True)
-    source = f"FROM source WHERE {predicate}"
-    scan = create_part_scan(f"SELECT {outputs} {source}", *paths)
-    fragment = replace(
-        scan.fragment, count_sql=f"SELECT count(*) {source}", columns=scan.table_columns
-    )
-    return replace(scan, fragment=fragment, is_selective=True)
+    scan = plan_scan(f"SELECT {outputs} FROM alliance.t WHERE {predicate}", *paths)
+    return replace(scan, is_selective=True)
 
 
 @pytest.mark.parametrize("outputs", ["*", "count(*), max(memo)"])

@@ -7,7 +7,6 @@ import duckdb
 import pyarrow
 import pyarrow.parquet
 import pytest
-from msgspec.structs import replace
 
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import RefusedError, UnavailableError
@@ -17,6 +16,7 @@ from consentry.workers import database
 from tests.support.engine import (
     create_part_scan,
     open_workspace,
+    plan_scan,
     read_scan,
     wait_until,
 )
@@ -52,8 +52,7 @@ def test_flipped_bit_in_any_block_fails_the_scan_until_it_is_repaired(part_path)
 
 @pytest.mark.parametrize("size", [0, BLOCK_BYTES, 3 * BLOCK_BYTES + 5])
 def test_truncated_part_fails_a_row_count(part_path, size):
-    scan = create_part_scan("SELECT count(*) FROM source WHERE a % 2 = 0", part_path)
-    scan = replace(scan, fragment=replace(scan.fragment, count_sql=scan.fragment.sql))
+    scan = plan_scan("SELECT b FROM alliance.t WHERE a % 2 = 0", part_path)
     os.truncate(part_path, size)
     with pytest.raises(CorruptPartError):
         count_rows(scan, "bank_01")

@@ -1,5 +1,6 @@
 """A pruned scan returns the rows of the unpruned one, and reads only the parts that can match."""
 
+import datetime
 import random
 
 import duckdb
@@ -10,13 +11,14 @@ import pytest
 from msgspec.structs import replace
 
 from consentry.contracts.parameters import create_parameters
-from consentry.model.part_files import CorruptPartError
+from consentry.model.errors import InvalidContractError
+from consentry.model.part_files import BLOCK_BYTES, CorruptPartError
 from consentry.owner.scan.estimates import estimate_scan
-from consentry.owner.scan.proofs import prove_filter
+from consentry.owner.scan.pruning import match_parts
 from consentry.owner.scan.tasks import list_scan_tasks
-from consentry.workers import database
+from consentry.workers import database, part_file_system
 from consentry.workers.interface import BucketHash, ScanEstimate
-from tests.support.engine import create_part_scan, read_scan
+from tests.support.engine import create_part_scan, describe_part, plan_scan, read_scan
 from tests.support.extreme_values import COLUMN_VALUES, OPERATORS, PARAMETERS
 
 # Longer than the bounds that writers and the sender keep. One has a character across byte 64.
@@ -73,17 +75,18 @@ def create_random_predicate(generator, depth=0):
     if generator.random() < 0.2:
         cast_type = generator.choice(["DATE", "TIMESTAMP", "TIMESTAMPTZ", "VARCHAR", "TIME"])
         column, constant = (f"CAST({item} AS {cast_type})" for item in (column, constant))
+    if generator.random() < 0.15:
+        items = f"{constant}, {generator.choice([*constants, 'NULL'])}"
+        return f"{column} IN " + generator.choice(["({})", "[{}]"]).format(items)
+    if generator.random() < 0.1:
+        return f"({constant} IS NULL OR {column} = {constant})"
     if generator.random() < 0.1:
         return f"{column} BETWEEN {constant} AND {generator.choice(constants)}"
     return f" {generator.choice(OPERATORS)} ".join(generator.sample([column, constant], 2))
 
 
-def create_filtered_scan(scan, predicate):
-    source = f"FROM source WHERE {predicate}"
-    fragment = replace(
-        scan.fragment, sql=f"SELECT id {source}", count_sql=f"SELECT count(*) {source}"
-    )
-    scan = replace(scan, fragment=fragment)
+def create_filtered_scan(paths, predicate, **options):
+    scan = plan_scan(f"SELECT id FROM alliance.t WHERE {predicate}", *paths, **options)
     return replace(scan, estimate=estimate_scan(scan, "bank_01"))
 
 
@@ -93,26 +96,36 @@ def read_ids(scan):
 
 
 @pytest.mark.parametrize(("seed", "writer"), list(enumerate(WRITERS)))
-def test_pruned_scan_equals_a_filter_over_all_rows(tmp_path, seed, writer):
+def test_excluded_part_has_no_matching_row_and_proved_term_has_no_other(tmp_path, seed, writer):
     generator = random.Random(seed)
     paths = write_random_parts(generator, tmp_path, WRITERS[writer])
+    options = {"parameters": PARAMETERS, "columns": describe_part(paths[0])}
     values = database.get_parameter_values(create_parameters(PARAMETERS))
-    pruned_count = 0
+    pruned_count = proved_count = 0
     with database.open_cursor() as cursor:
+
+        def find_parts(condition):
+            sql = f"SELECT DISTINCT id // 10 FROM source WHERE {condition}"
+            rows = cursor.execute(sql, database.select_parameters(sql, values)).fetchall()
+            return [index for (index,) in rows]
+
         cursor.execute(f"CREATE TEMP TABLE source AS FROM read_parquet({paths})")
-        base_scan = replace(create_part_scan("", *paths), parameters=create_parameters(PARAMETERS))
         for _ in range(600):
             predicate = create_random_predicate(generator)
-            sql = f"SELECT id FROM source WHERE {predicate}"
             try:
-                rows = cursor.execute(sql, database.select_parameters(sql, values)).fetchall()
-            except duckdb.Error:
+                indexes = find_parts(predicate)
+                scan = create_filtered_scan(paths, predicate, **options)
+            except (duckdb.Error, InvalidContractError):
                 continue  # A contract has no such statement, or the run is refused
-            scan = create_filtered_scan(base_scan, predicate)
-            is_kept = scan.estimate.row_counts
-            assert all(is_kept[row[0] // 10] for row in rows), predicate
-            pruned_count += not all(is_kept)
+            assert all(scan.estimate.row_counts[index] for index in indexes), predicate
+            pruned_count += not all(scan.estimate.row_counts)
+            proved_terms = scan.estimate.proved_terms
+            for term_index in frozenset().union(*proved_terms):
+                indexes = find_parts(f"({scan.spec.terms[term_index].expression.sql}) IS NOT TRUE")
+                assert all(term_index not in proved_terms[index] for index in indexes), predicate
+                proved_count += 1
     assert pruned_count > 100
+    assert proved_count > 50
 
 
 @pytest.fixture
@@ -130,11 +143,13 @@ def daily_paths(tmp_path):
         "day >= '2026-02-08'",
         "day > DATE '2026-02-10' - INTERVAL 3 DAY AND abs(id) >= 0",
         "CAST(day AS TIMESTAMP) BETWEEN '2026-02-07 12:00' AND '2027-01-01'",
+        "day IN ('2025-01-01', '2026-02-08', '2026-02-09', '2027-01-01')",
+        "day IN [DATE '2026-02-08', DATE '2026-02-09', NULL]",
         "day = '2026-02-08' OR '2026-02-08' < day",
     ],
 )
 def test_excluded_parts_are_not_read(daily_paths, predicate):
-    scan = create_filtered_scan(create_part_scan("", *daily_paths), predicate)
+    scan = create_filtered_scan(daily_paths, predicate)
     for path in daily_paths[:-2]:
         path.unlink()
     assert len(read_ids(scan)) == 4000
@@ -142,16 +157,16 @@ def test_excluded_parts_are_not_read(daily_paths, predicate):
 
 def test_part_that_lacks_an_added_column_is_excluded_by_a_comparison(daily_paths, tmp_path):
     duckdb.sql("SELECT 7 AS id").write_parquet(str(old_path := tmp_path / "old"))
-    scan = create_part_scan("", daily_paths[0], old_path)
-    assert create_filtered_scan(scan, "day > '2000-01-01'").estimate.row_counts == (2000, 0)
-    assert read_ids(create_filtered_scan(scan, "day IS NULL OR day < '2000-01-01'")) == [7]
+    paths = daily_paths[0], old_path
+    assert create_filtered_scan(paths, "day > '2000-01-01'").estimate.row_counts == (2000, 0)
+    assert read_ids(create_filtered_scan(paths, "day IS NULL OR day < '2000-01-01'")) == [7]
 
 
 def test_estimate_of_the_output_follows_the_selectivity_of_the_filter(tmp_path):
     paths = [str(tmp_path / str(index)) for index in range(3)]
     for path in paths:
         duckdb.sql("SELECT range AS id FROM range(1000000)").write_parquet(path)
-    scan = create_filtered_scan(create_part_scan("", *paths), "id % 10 = 3")
+    scan = create_filtered_scan(paths, "id % 10 = 3")
     assert scan.estimate_output_bytes() == pytest.approx(300_000 * 8, rel=0.05)
 
 
@@ -159,20 +174,20 @@ def test_failure_in_the_sample_leaves_the_estimate_at_its_upper_bound(tmp_path):
     paths = [str(tmp_path / str(index)) for index in range(3)]
     for path in paths:
         duckdb.sql("SELECT range AS id FROM range(1000000)").write_parquet(path)
-    scan = create_filtered_scan(create_part_scan("", *paths), "CAST(id AS TINYINT) % 2 = 1")
+    scan = create_filtered_scan(paths, "CAST(id AS TINYINT) % 2 = 1")
     assert scan.estimate_output_bytes() == 3_000_000 * 8
 
 
 def test_bounds_are_not_taken_from_a_corrupt_footer(daily_paths):
-    scan = create_part_scan("", *daily_paths)
+    scan = plan_scan("SELECT id FROM alliance.t WHERE day = '2026-01-01'", *daily_paths)
     day, other_day = ((20454 + offset).to_bytes(4, "little") for offset in (0, 1))
     data = daily_paths[0].read_bytes()
     assert day in data
     daily_paths[0].write_bytes(data.replace(day, other_day))
     with pytest.raises(CorruptPartError):
-        create_filtered_scan(scan, "day = '2026-01-01'")
+        estimate_scan(scan, "bank_01")
     daily_paths[0].write_bytes(data)
-    assert len(read_ids(create_filtered_scan(scan, "day = '2026-01-01'"))) == 2000
+    assert len(read_ids(create_filtered_scan(daily_paths, "day = '2026-01-01'"))) == 2000
 
 
 @pytest.mark.parametrize(("bucket_count", "expected_part_count"), [(5, 1), (160, 4)])
@@ -185,25 +200,33 @@ def test_task_with_more_buckets_scans_more_parts(daily_paths, bucket_count, expe
     assert {len(task.scan.parts) for task in list_scan_tasks([scan])} == {expected_part_count}
 
 
-@pytest.mark.parametrize(("seed", "writer"), list(enumerate(WRITERS)))
-def test_proved_term_holds_for_every_row_of_its_part(tmp_path, seed, writer):
-    generator = random.Random(seed)
-    paths = write_random_parts(generator, tmp_path, WRITERS[writer])
-    values = database.get_parameter_values(create_parameters(PARAMETERS))
-    scan, proved_count = create_part_scan("", *paths), 0
-    with database.open_cursor() as cursor:
-        cursor.execute(f"CREATE TEMP TABLE source AS FROM read_parquet({paths})")
-        for _ in range(400):
-            source = f"FROM source WHERE {create_random_predicate(generator, depth=1)}"
-            sql = f"SELECT id // 10, count(*) {source} GROUP BY 1"
-            try:
-                counts = dict(
-                    cursor.execute(sql, database.select_parameters(sql, values)).fetchall()
-                )
-            except duckdb.Error:
-                continue
-            for index, proof in enumerate(prove_filter(f"SELECT count(*) {source}", scan, values)):
-                if not proof.unproved_terms:
-                    proved_count += 1
-                    assert counts.get(index) == proof.row_count, source
-    assert proved_count > 50
+def test_bound_inferred_from_a_join_excludes_parts(daily_paths):
+    sql = """SELECT a.id, b.id FROM alliance.t a JOIN alliance.t b
+        ON b.day >= a.day + INTERVAL 1 DAY AND b.id > 5 AND b.id <> 7 WHERE a.day >= $since"""
+    scan = plan_scan(sql, *daily_paths, parameters={"since": datetime.date(2026, 2, 7)})
+    assert scan.spec.inferred_terms
+    assert estimate_scan(scan, "bank_01").row_counts == (0,) * 38 + (2000,) * 2
+
+
+def test_matching_reads_only_footers(tmp_path, monkeypatch):
+    paths = [str(tmp_path / str(index)) for index in range(3)]
+    for index, path in enumerate(paths):
+        duckdb.sql(f"""
+            SELECT ({index}::BIGINT << 50) + (hash(range) >> 14)::BIGINT AS id,
+                make_timestamp((hash(range, 1) >> 14)::BIGINT) AS booked,
+                if(range = 999999, NULL, hash(range, 2)) AS payee
+            FROM range(1000000)""").write_parquet(path)
+    condition = f"id >= {1 << 50} AND booked >= '1970-01-01' AND payee IS NOT NULL AND payee >= 0"
+    scan = plan_scan(f"SELECT id FROM alliance.t WHERE {condition}", *paths)
+    read_blocks, byte_counts = part_file_system._read_blocks, []
+
+    def record_read(part, start, end):
+        byte_counts.append(end - start)
+        return read_blocks(part, start, end)
+
+    monkeypatch.setattr(part_file_system, "_read_blocks", record_read)
+    matches = match_parts(scan, {})
+    assert [match.is_candidate for match in matches] == [False, True, True]
+    proved = {scan.spec.terms[index].expression.columns for index in matches[1].proved_terms}
+    assert proved == {("id",), ("booked",)}
+    assert sum(byte_counts) <= 8 * BLOCK_BYTES * len(paths)  # One column of a part has 27 blocks

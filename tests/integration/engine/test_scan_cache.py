@@ -6,15 +6,14 @@ import os
 import pytest
 from msgspec.structs import replace
 
-from consentry.contracts.parameters import create_parameters
 from consentry.model.encoding import encode
 from consentry.owner.scan import cache as scan_cache
 from consentry.workers.handle import Worker
 from tests.integration.engine.test_transfers import read_values
-from tests.support.engine import create_part_scan, open_workspace, wait_until
+from tests.support.engine import open_workspace, plan_scan, wait_until
 
 PART_ROW_COUNT = 200_000
-SQL = "SELECT n FROM source WHERE n >= $low"
+SQL = "SELECT n FROM alliance.t WHERE n >= $low"
 
 
 @pytest.fixture
@@ -42,7 +41,7 @@ def write_parts(owner):
 
 
 async def check_window(escrow, owner, paths, low):
-    scan = replace(create_part_scan(SQL, *paths), parameters=create_parameters({"low": low}))
+    scan = plan_scan(SQL, *paths, parameters={"low": low})
     scan = await owner.engine.estimate_scan(scan)
     # Each part gets a task of its own.
     scan = replace(scan, estimate=replace(scan.estimate, output_row_bytes=100))

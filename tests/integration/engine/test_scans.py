@@ -5,18 +5,26 @@ import pytest
 from msgspec.structs import replace
 
 from consentry.ir.plan import JOIN_KEY_COUNT_MAX
+from consentry.ir.scan_sql import format_scan
+from consentry.ir.scans import KeyMatch, ScanExpression
 from consentry.model.errors import InvalidRequestError
 from consentry.owner.scan.evaluation import iter_segments
 from consentry.owner.scan.sources import open_source
-from consentry.workers.interface import JoinKeys, KeyFilter
+from consentry.workers.interface import JoinKeys
 from tests.support.engine import (
     create_part_files,
     create_part_scan,
     create_scan,
+    plan_scan,
     read_scan,
 )
 
 REDUCED_SCAN = create_scan("SELECT range AS n FROM range(10) WHERE n IN (FROM join_keys)")
+
+
+def add_keys(scan, keys, key_type="BIGINT"):
+    key_match = KeyMatch(ScanExpression("id", key_type, ("id",), is_column=True), key_type)
+    return replace(scan, spec=replace(scan.spec, key_match=key_match), join_keys=keys)
 
 
 def read_values(scan):
@@ -27,7 +35,7 @@ def read_values(scan):
 def test_join_keys_of_one_scan_do_not_reach_the_next():
     for expected in ([3, 7], [], [5]):
         keys = JoinKeys(json.dumps(list(map(str, expected))).encode(), len(expected))
-        scan = replace(REDUCED_SCAN, key_filter=KeyFilter("BIGINT", keys))
+        scan = add_keys(REDUCED_SCAN, keys)
         assert sorted(read_values(scan)) == expected
 
 
@@ -35,11 +43,10 @@ def test_hash_table_of_a_reduced_scan_holds_the_keys(tmp_path):
     paths = [tmp_path / f"{index}.parquet" for index in range(3)]
     for path in paths:
         duckdb.sql("SELECT range AS id FROM range(9000)").to_parquet(str(path))
-    sql = "FROM source WHERE id IN (FROM join_keys) AND id IS NOT NULL"
     keys = JoinKeys(json.dumps(list(map(str, range(500)))).encode(), 500)
-    scan = replace(create_part_scan(sql, *paths), key_filter=KeyFilter("BIGINT", keys))
+    scan = add_keys(plan_scan("SELECT id FROM alliance.t WHERE id IS NOT NULL", *paths), keys)
     with open_source(scan) as cursor:
-        [(_, plan)] = cursor.execute(f"EXPLAIN {sql}").fetchall()
+        [(_, plan)] = cursor.execute(f"EXPLAIN {format_scan(scan.spec)}").fetchall()
     assert "Join Type: SEMI" in plan
 
 
@@ -59,8 +66,7 @@ def test_join_key_keeps_its_value_as_text(key_type, value):
     key = f"CAST({value} AS {key_type})"
     [(data,)] = duckdb.sql(f"SELECT to_json([{key}::VARCHAR])").fetchall()
     scan = create_scan(f"SELECT 1 AS n WHERE {key} IN (FROM join_keys)")
-    key_filter = KeyFilter(key_type, JoinKeys(data.encode(), 1))
-    assert read_values(replace(scan, key_filter=key_filter)) == [1]
+    assert read_values(add_keys(scan, JoinKeys(data.encode(), 1), key_type)) == [1]
 
 
 @pytest.mark.parametrize(
@@ -78,7 +84,7 @@ def test_join_key_keeps_its_value_as_text(key_type, value):
     ids=["empty", "encoding", "object", "count", "type", "range", "nesting", "limit"],
 )
 def test_malformed_join_keys_are_refused(data, count):
-    scan = replace(REDUCED_SCAN, key_filter=KeyFilter("BIGINT", JoinKeys(data, count)))
+    scan = add_keys(REDUCED_SCAN, JoinKeys(data, count))
     with pytest.raises(InvalidRequestError, match="join keys"):
         read_values(scan)
 

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from consentry.ir.plan import Plan, Query
+from consentry.ir.plan import Fragment, Plan, Query
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
 from consentry.wire.contract import Conditions
@@ -20,7 +20,8 @@ from tests.support.engine import (
 )
 
 SMALL_SCAN = create_scan("SELECT range AS n FROM range(1000)")
-SILENT_SCAN = create_scan("SELECT count(*) AS n FROM range(1000000000000) WHERE hash(range) = 0")
+SILENT_SQL = "SELECT count(*) AS n FROM range(1000000000000) WHERE hash(range) = 0"
+SILENT_SCAN = create_scan(SILENT_SQL)
 
 
 def serve_scans(owner):
@@ -44,7 +45,7 @@ def create_bulk_scan(owner, part_count, sql="SELECT n FROM source"):
 
 
 async def read_values(escrow, workspace, scan, part):
-    fragment = replace(scan.fragment, owner="bank_01")
+    fragment = Fragment("_fragment_0", "bank_01", scan.spec)
     job = Job(
         plan=Plan(
             (fragment,), (Query("sql", f"SELECT n FROM {fragment.name}", fragment.columns),), ()
@@ -89,7 +90,7 @@ def test_small_scan_finishes_while_endless_bulk_scans_wait(run_scenario, list_wo
     @run_scenario(thread_count=4)
     async def _(escrow, owner):
         serve_scans(owner)
-        request = encode([create_bulk_scan(owner, 4, SILENT_SCAN.fragment.sql)])
+        request = encode([create_bulk_scan(owner, 4, SILENT_SQL)])
         async with open_workspace(escrow) as workspace:
             pulls = [asyncio.create_task(workspace.pull(owner.node, request)) for _ in range(8)]
             await wait_until(lambda: len(list_busy_scanners(list_workers)) == 4)

@@ -6,7 +6,7 @@ import duckdb
 import polars
 import pytest
 
-from consentry.owner.scan.pruning import get_bounds
+from consentry.owner.scan.part_statistics import read_bounds
 from consentry.tables.mutation_tasks import count_matches
 from consentry.workers.database import open_cursor
 from consentry.workers.part_file_system import format_relation, mount_parts
@@ -56,4 +56,4 @@ def test_virtual_columns_locate_the_matching_row(paths):
 
 def test_bounds_are_those_of_the_values(paths):
     scan = create_part_scan("SELECT n FROM source", paths[1])
-    assert get_bounds(scan.parts, scan.table_columns) == [["2", "high", "tiny", "1001", "9009"]]
+    assert read_bounds(scan.parts, scan.table_columns) == [[("high", "tiny"), ("1001", "9009")]]

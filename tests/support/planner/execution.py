@@ -7,15 +7,17 @@ from msgspec import structs
 
 from consentry.contracts.parameters import create_parameters, get_python_value
 from consentry.ir.plan import (
-    JOIN_KEYS_RELATION,
     MIN_GROUP_SIZE_PARAMETER,
     STAGED_ROW_ID,
     Column,
+    Fragment,
     PlanRequest,
     ReuseCandidate,
     ReuseRequest,
     TableSchema,
 )
+from consentry.ir.scan_sql import format_scan
+from consentry.ir.scans import JOIN_KEYS_RELATION
 from consentry.planner.api import SESSION_SQL, create_plan, create_reuse_plan, find_tables
 from consentry.wire.contract import MIN_RESULT_GROUP_SIZE_PARAMETER
 
@@ -60,6 +62,34 @@ def normalize_rows(table):
     ]
 
 
+class NarrowedFragment(Fragment, frozen=True):
+    sql: str = ""  # Has the join keys in it, and runs in place of `spec`
+
+
+def narrow_fragments(plan, statements):
+    """`statements` has the `NarrowedFragment.sql` of some fragments, by name."""
+    fragments = (
+        NarrowedFragment(f.name, f.owner, f.spec, f.reduction, statements[f.name])
+        if f.name in statements
+        else f
+        for f in plan.fragments
+    )
+    return structs.replace(plan, fragments=tuple(fragments))
+
+
+def get_time_units(fragment):
+    return {item.column.name: item.time_unit for item in fragment.spec.outputs if item.time_unit}
+
+
+def format_exact_scan(spec):
+    outputs = tuple(structs.replace(output, time_unit=None) for output in spec.outputs)
+    return format_scan(structs.replace(spec, outputs=outputs))
+
+
+def format_matched_scan(plan, fragment_name, key_match):
+    return format_scan(structs.replace(plan.get_fragment(fragment_name).spec, key_match=key_match))
+
+
 class Alliance:
     """`setup_sql` creates each owner's tables as `<owner>.<table>`."""
 
@@ -100,7 +130,7 @@ class Alliance:
         """Return what `owner` sends, as an Arrow table."""
         self.pooled.execute(f"CREATE OR REPLACE TEMP VIEW source AS FROM {owner}.{fragment.table}")
         self.pooled.execute("SET arrow_lossless_conversion = true")
-        sql = fragment.truncated_sql
+        sql = fragment.sql if isinstance(fragment, NarrowedFragment) else format_scan(fragment.spec)
         columns, table = fetch_table(self.pooled, sql, values | {"_owner": owner})
         assert columns == fragment.columns
         self.pooled.execute("RESET arrow_lossless_conversion")
@@ -113,10 +143,9 @@ class Alliance:
             self.stage(plan.create_key_plan(flow), values)
             name = f"keys_of{flow.target_fragment}"
             self.pooled.register(name, self.escrow.sql(flow.keys_sql).to_arrow_table())
-            sql = f"WITH {JOIN_KEYS_RELATION} AS (FROM {name}) FROM ({flow.reduced_sql})"
-            reduced[flow.target_fragment] = sql
-        fragments = (structs.replace(f, sql=reduced.get(f.name, f.sql)) for f in plan.fragments)
-        return structs.replace(plan, fragments=tuple(fragments))
+            sql = format_matched_scan(plan, flow.target_fragment, flow.key_match)
+            reduced[flow.target_fragment] = f"WITH {JOIN_KEYS_RELATION} AS (FROM {name}) {sql}"
+        return narrow_fragments(plan, reduced)
 
     def _clear_escrow(self):
         self.escrow.execute("DROP SCHEMA IF EXISTS attempt CASCADE; CREATE SCHEMA attempt")

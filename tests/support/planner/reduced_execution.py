@@ -5,8 +5,9 @@ from itertools import groupby
 
 from msgspec.structs import replace
 
-from consentry.ir.plan import JOIN_KEYS_RELATION, format_filtered_sql
-from tests.support.planner.execution import fetch_table
+from consentry.ir.scan_sql import format_scan
+from consentry.ir.scans import JOIN_KEYS_RELATION
+from tests.support.planner.execution import fetch_table, format_matched_scan, narrow_fragments
 
 
 class ReducedRun:
@@ -14,7 +15,7 @@ class ReducedRun:
 
     def __init__(self, alliance, plan, values=None):
         self._alliance, self._values = alliance, values or {}
-        self.plan = plan.apply_deduplicated_sql()
+        self.plan = plan.apply_reductions()
         self.outcomes = []  # Of each local join or key flow
         self.key_counts = []  # Of each key set that left the escrow
         for join in self.plan.local_joins:
@@ -32,15 +33,17 @@ class ReducedRun:
         return counts
 
     def _set_sql(self, name, sql):
-        fragments = (replace(f, sql=sql) if f.name == name else f for f in self.plan.fragments)
-        self.plan = replace(self.plan, fragments=tuple(fragments))
+        self.plan = narrow_fragments(self.plan, {name: sql})
 
     def _query_escrow(self, plan):
         self._alliance.stage(plan, self._values)
         sql = f"SELECT CAST(key AS VARCHAR) FROM ({plan.queries[0].sql})"
         return fetch_table(self._alliance.escrow, sql, self._values)[1][0].to_pylist()
 
-    def _bind_keys(self, sql, key_type, keys):
+    def _bind_keys(self, flow, keys, is_first_hop=False):
+        key_match = replace(flow.key_match, is_first_hop=is_first_hop)
+        sql = format_matched_scan(self.plan, flow.target_fragment, key_match)
+        key_type = key_match.key_type
         texts = ", ".join("'" + key.replace("'", "''") + "'" for key in keys)
         keys_sql = f"SELECT CAST(unnest(CAST([{texts}] AS VARCHAR[])) AS {key_type}) AS key"
         return f"(WITH {JOIN_KEYS_RELATION} AS ({keys_sql}) FROM ({sql}))"
@@ -53,10 +56,9 @@ class ReducedRun:
             "unchecked" if not join.check else "ranges" if join.check.has_ranges else "key column"
         )
         source, target = map(self.plan.get_fragment, (join.source_fragment, join.target_fragment))
-        keys_sql = (
-            f"WITH source AS ({self._format_own_table(source)}) SELECT * FROM ({join.keys_sql})"
-        )
-        sql = format_filtered_sql(target.sql, join.condition_sql)
+        spec = replace(source.spec, reduction=join.key_set)
+        keys_sql = format_scan(spec, f"({self._format_own_table(source)})")
+        sql = format_matched_scan(self.plan, target.name, join.key_match)
         self._set_sql(target.name, f"WITH {JOIN_KEYS_RELATION} AS ({keys_sql}) FROM ({sql})")
 
     def _format_own_table(self, fragment):
@@ -67,20 +69,19 @@ class ReducedRun:
         )
 
     def _apply_key_flow(self, flow):
-        if flow.first_hop_sql is None:
+        if not flow.is_traced:
             keys = self._query_escrow(self.plan.create_key_plan(flow))
             self.outcomes.append("expression" if flow.source_key else "column")
             self.key_counts.append(len(keys))
-            sql = self._bind_keys(flow.reduced_sql, flow.key_type, keys)
+            sql = self._bind_keys(flow, keys)
             self._set_sql(flow.target_fragment, f"FROM {sql}")
             return
         self.outcomes.append("traced")
-        whole_sql = self.plan.get_fragment(flow.target_fragment).sql
+        whole_sql = format_scan(self.plan.get_fragment(flow.target_fragment).spec)
         self._set_sql(flow.target_fragment, f"FROM ({whole_sql}) LIMIT 0")
         hops, sent = [], set()
         while (keys := set(self._query_escrow(self.plan.create_key_plan(flow))) - sent) or not hops:
-            sql = flow.reduced_sql if hops else flow.first_hop_sql
-            hops.append(self._bind_keys(sql, flow.key_type, keys))
+            hops.append(self._bind_keys(flow, keys, is_first_hop=not hops))
             self._set_sql(flow.target_fragment, " UNION ALL ".join(hops))
             self.key_counts.append(len(keys))
             sent |= keys

@@ -4,7 +4,7 @@ import pytest
 
 from consentry.consent.messages import InputRequest
 from consentry.escrow.fetch.part_ranges import check_estimates, divide_requests
-from consentry.ir.plan import Fragment
+from consentry.ir.scans import ScanSpec
 from consentry.model.errors import UnavailableError
 from consentry.owner.part_ranges import estimate_inputs
 from consentry.workers.interface import InputEstimate, Scan, ScanEstimate
@@ -14,7 +14,7 @@ MIB = 1 << 20
 
 def create_scan(row_counts, output_row_bytes, filter_row_bytes=8):
     estimate = ScanEstimate(tuple(row_counts), filter_row_bytes, output_row_bytes)
-    return Scan(Fragment("f", None, "t", "FROM source", (), ()), (), (), (), estimate=estimate)
+    return Scan(ScanSpec("t", (), ()), (), (), (), estimate=estimate)
 
 
 def test_short_window_of_a_large_table_is_sent_at_once():

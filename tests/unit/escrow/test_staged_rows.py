@@ -10,8 +10,10 @@ from consentry.escrow.stages.layout import STAGED_ROWS, ExecutionLayout, can_com
 from consentry.escrow.stages.messages import Task
 from consentry.escrow.stages.session import Session
 from consentry.ir.plan import Column, PlanRequest, TableSchema
+from consentry.ir.scan_sql import format_scan
 from consentry.planner import api
 from consentry.workers.interface import SpooledInput, StagedInput, TaskResult
+from tests.support.planner.execution import format_exact_scan, get_time_units
 from tests.support.planner.stage_execution import plan_stages
 
 BUCKET_COUNT = 4
@@ -52,7 +54,7 @@ async def capture_hash_task(request, layout, name):
 def test_retained_and_fresh_rows_with_a_null_key_go_to_the_same_buckets():
     """Retained timestamps are exact, while an owner truncates those that it sends afresh."""
     request, layout, fragment = plan_left_join("a.booked::DATE, median(b.payee)", "GROUP BY 1")
-    assert fragment.time_units == (("booked", "day"),)
+    assert get_time_units(fragment) == {"booked": "day"}
     assert layout.is_deterministic(fragment.name)
 
     stage = asyncio.run(capture_hash_task(request, layout, fragment.name)).stage
@@ -63,7 +65,8 @@ def test_retained_and_fresh_rows_with_a_null_key_go_to_the_same_buckets():
             SELECT ({stage.hash_sql}) % {BUCKET_COUNT}, booked::DATE
             FROM ({stage.sql}) ORDER BY ALL""").fetchall()
 
-    assert list_bucket_days(fragment.sql) == list_bucket_days(fragment.truncated_sql)
+    exact_sql, truncated_sql = format_exact_scan(fragment.spec), format_scan(fragment.spec)
+    assert list_bucket_days(exact_sql) == list_bucket_days(truncated_sql)
 
 
 @pytest.mark.parametrize(
@@ -75,7 +78,25 @@ def test_scans_are_combined_only_if_they_share_a_row_of_each_group(items_sql, ex
 
     def scan_rows(task_rows):
         source = f"source(payee, booked, fee) AS (VALUES {', '.join(task_rows)})"
-        return set(duckdb.sql(f"WITH {source} FROM ({fragment.deduplicated_sql})").fetchall())
+        sql = format_scan(fragment.apply_reduction().spec)
+        return set(duckdb.sql(f"WITH {source} {sql}").fetchall())
 
     has_common_row = bool(scan_rows(rows) & (scan_rows(rows[:1]) | scan_rows(rows[1:])))
     assert can_combine_scans(layout.plan, fragment) == has_common_row == expected
+
+
+@pytest.mark.parametrize(
+    ("items_sql", "suffix_sql", "expected"),
+    [
+        ("a.fee, b.fee", "ORDER BY a.fee LIMIT 100000000", False),
+        ("DISTINCT CASE WHEN a.fee > 10 THEN 'OVER LIMIT' END, b.fee", "", True),
+        ("DISTINCT CASE WHEN a.fee > 10 THEN 'min(released.' END, b.fee", "", True),
+    ],
+)
+def test_only_a_real_limit_prevents_combined_scans(items_sql, suffix_sql, expected):
+    _, layout, _ = plan_left_join("a.fee, b.fee")
+    tables = tuple(TableSchema(None, name, COLUMNS) for name in ("payments", "receipts"))
+    request = PlanRequest((("sql", f"SELECT {items_sql} {JOIN_SQL} {suffix_sql}"),), tables)
+    fragment = next(item for item in api.create_plan(request).fragments if item.table == "payments")
+    assert fragment.reduction is not None
+    assert can_combine_scans(layout.plan, fragment) == expected

@@ -3,6 +3,8 @@ import random
 import duckdb
 import pytest
 
+from consentry.ir.scan_sql import format_scan
+from tests.support.planner.execution import format_exact_scan, get_time_units
 from tests.support.planner.join_queries import create_alliance
 
 JOIN = "FROM alliance.payments p JOIN alliance.logins l ON p.account = l.account"
@@ -46,7 +48,7 @@ def plan_payments(banks, sql):
     ],
 )
 def test_fragment_is_unordered_only_if_no_read_observes_its_order(banks, sql, expected):
-    assert plan_payments(banks, sql)[1].is_unordered == expected
+    assert plan_payments(banks, sql)[1].spec.is_unordered == expected
 
 
 @pytest.mark.parametrize(
@@ -76,7 +78,7 @@ def test_fragment_is_unordered_only_if_no_read_observes_its_order(banks, sql, ex
 def test_timestamp_is_truncated_to_the_unit_that_the_query_reads(banks, items, expected_unit):
     sql = f"SELECT p.id, l.id AS login, {items} {JOIN}"
     plan, fragment = plan_payments(banks, sql)
-    assert dict(fragment.time_units).get("booked") == expected_unit
+    assert get_time_units(fragment).get("booked") == expected_unit
     banks.assert_matches_pooled(plan, sql)
 
 
@@ -96,7 +98,7 @@ def test_timestamp_is_truncated_to_the_unit_that_the_query_reads(banks, items, e
 )
 def test_timestamp_is_exact_if_an_operator_compares_it(banks, sql):
     plan = banks.plan(sql)
-    exact = [f for f in plan.fragments if f.table == "payments" and not f.time_units]
+    exact = [f for f in plan.fragments if f.table == "payments" and not get_time_units(f)]
     assert exact
     banks.assert_matches_pooled(plan, sql)
 
@@ -120,9 +122,9 @@ def test_truncation_changes_no_date_part_of_any_timestamp(banks):
     calls += (f"date_trunc('{part}', booked)" for part in ("minute", "hour", "week", "year"))
     for call in [*calls, "booked::DATE"]:
         fragment = plan_payments(banks, f"SELECT {call} FROM alliance.payments")[1]
-        assert fragment.time_units, call
+        assert get_time_units(fragment), call
         actual, expected = (
             connection.sql(f"SELECT TRY({call})::VARCHAR FROM ({sql})").fetchall()
-            for sql in (fragment.truncated_sql, fragment.sql)
+            for sql in (format_scan(fragment.spec), format_exact_scan(fragment.spec))
         )
         assert actual == expected, call

@@ -35,7 +35,7 @@ def test_groups_are_counted_before_their_distinct_values(banks, items, clauses, 
     plan = banks.plan(sql)
     assert ("SEMI JOIN" in plan.queries[0].sql) == is_filtered
     banks.assert_matches_pooled(plan, sql)
-    banks.assert_matches_pooled(plan.apply_deduplicated_sql(), sql)
+    banks.assert_matches_pooled(plan.apply_reductions(), sql)
 
 
 def test_recursive_term_reads_a_materialized_fragment(banks):

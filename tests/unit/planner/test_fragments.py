@@ -4,6 +4,7 @@ import sys
 import pytest
 
 from consentry.ir.plan import Column, PlanRequest, TableSchema
+from consentry.ir.scan_sql import format_row_count
 from consentry.model.encoding import compute_digest, encode
 from consentry.planner.api import create_plan, find_tables
 
@@ -134,10 +135,10 @@ def test_saved_step_receives_no_outer_filter_or_projection(alliance):
     assert [(step.label, step.tables) for step in plan.steps] == [("s", ((None, "payments"),))]
 
 
-def test_count_sql_counts_the_filtered_rows_of_an_aggregated_fragment(alliance):
+def test_row_count_has_the_filtered_rows_of_an_aggregated_fragment(alliance):
     (fragment,) = alliance.plan("SELECT sum(amount) FROM bank_01.payments WHERE id < 10").fragments
     assert alliance.release(fragment, "bank_01", {}).num_rows == 1
-    assert alliance.pooled.execute(fragment.count_sql).fetchone() == (10,)
+    assert alliance.pooled.execute(format_row_count(fragment.spec.stated_terms)).fetchone() == (10,)
 
 
 @pytest.mark.parametrize(

@@ -1,5 +1,6 @@
 import pytest
 
+from consentry.ir.scan_sql import format_row_count
 from consentry.planner.api import create_plan
 from consentry.protocol.containment import find_excess
 from consentry.wire.flows import create_flows
@@ -18,10 +19,10 @@ def banks():
 def count_rows(banks, sql, table):
     """Return the rows of `table` that the flows allow, and those that leave."""
     plan = banks.plan(sql)
-    banks.assert_matches_pooled(plan.apply_deduplicated_sql(), sql)
-    (fragment,) = (item for item in plan.apply_deduplicated_sql().fragments if item.table == table)
+    banks.assert_matches_pooled(plan.apply_reductions(), sql)
+    (fragment,) = (item for item in plan.apply_reductions().fragments if item.table == table)
     banks.pooled.execute(f"CREATE OR REPLACE TEMP VIEW source AS FROM bank_01.{table}")
-    [(allowed_count,)] = banks.pooled.sql(fragment.count_sql).fetchall()
+    [(allowed_count,)] = banks.pooled.sql(format_row_count(fragment.spec.stated_terms)).fetchall()
     return allowed_count, banks.release(fragment, "bank_01", {}).num_rows
 
 
@@ -124,15 +125,15 @@ def test_owner_releases_every_row_that_can_affect_the_result(banks, sql):
 
 def test_owner_seeks_no_duplicates_among_timestamps(banks):
     (fragment,) = banks.plan("SELECT DISTINCT name, booked FROM alliance.logins").fragments
-    assert fragment.deduplicated_sql is None
+    assert fragment.reduction is None
 
 
 def test_inferred_terms_change_neither_flows_nor_row_counts(banks):
     plan = banks.plan(PAIRS.format("JOIN", f"l.booked > p.booked WHERE {SINCE}"))
     (fragment,) = (item for item in plan.fragments if item.table == "logins")
-    assert [term.columns for term in fragment.inferred_terms] == [("booked",)]
+    assert [term.expression.columns for term in fragment.spec.inferred_terms] == [("booked",)]
     assert create_flows(plan).get_fragment(fragment.name).row_filter is None
-    assert fragment.count_sql == "SELECT count(*) FROM source"
+    assert format_row_count(fragment.spec.stated_terms) == "SELECT count(*) FROM source"
 
 
 def test_saved_step_keeps_the_duplicates_that_its_group_sizes_count(banks):
@@ -140,8 +141,8 @@ def test_saved_step_keeps_the_duplicates_that_its_group_sizes_count(banks):
         "WITH step AS (SELECT p.name, max(l.amount) AS top FROM alliance.payments p "
         "JOIN alliance.logins l USING (name) GROUP BY 1) FROM step"
     )
-    assert all(item.deduplicated_sql for item in banks.plan(sql).fragments)
-    assert not any(item.deduplicated_sql for item in banks.plan(sql, save=["step"]).fragments)
+    assert all(item.reduction for item in banks.plan(sql).fragments)
+    assert not any(item.reduction for item in banks.plan(sql, save=["step"]).fragments)
 
 
 def check_generated_query(banks, seed):
@@ -150,11 +151,11 @@ def check_generated_query(banks, seed):
     request = banks.create_request(sql, values)
     plan = create_plan(request)
     assert find_excess(request, create_flows(plan), plan) is None
-    banks.assert_matches_pooled(plan.apply_deduplicated_sql(), sql, values)
+    banks.assert_matches_pooled(plan.apply_reductions(), sql, values)
     return plan
 
 
 def test_generated_joins_match_the_pooled_database(banks):
     fragments = [f for seed in range(60) for f in check_generated_query(banks, seed).fragments]
-    assert sum(bool(item.inferred_terms) for item in fragments) > 30
-    assert sum(bool(item.deduplicated_sql) for item in fragments) > 15
+    assert sum(bool(item.spec.inferred_terms) for item in fragments) > 30
+    assert sum(bool(item.reduction) for item in fragments) > 15

@@ -115,7 +115,7 @@ def test_flows_show_the_whole_fragment_and_declare_the_check(banks):
     plan = create_plan(request)
     (join,), flows = plan.local_joins, create_flows(plan)
     assert flows.get_fragment(join.target_fragment).row_filter is None
-    assert plan.get_fragment(join.target_fragment).count_sql == "SELECT count(*) FROM source"
+    assert not plan.get_fragment(join.target_fragment).spec.stated_terms
     assert is_check_declared(flows, plan, join)
     undeclared = replace(flows, key_checks=())
     assert not is_check_declared(undeclared, plan, join)

@@ -28,7 +28,7 @@ VALUES = {"country": "US", "page_size": None}
     ],
 )
 def test_clauses_after_a_parenthesized_query_stay_outside_it(alliance, sql):
-    assert alliance.assert_matches_pooled(alliance.plan(sql).apply_deduplicated_sql(), sql) > 0
+    assert alliance.assert_matches_pooled(alliance.plan(sql).apply_reductions(), sql) > 0
 
 
 @pytest.mark.parametrize(
@@ -50,7 +50,7 @@ def test_star_finds_a_qualified_column(alliance, sql):
 @pytest.mark.parametrize("limit", ["ALL", "$page_size", "nullif(1, 1)"])
 def test_offset_without_a_limit(alliance, limit):
     sql = f"SELECT id {PAYMENTS} ORDER BY id LIMIT {limit} OFFSET 170"
-    plan = alliance.plan(sql, VALUES).apply_deduplicated_sql()
+    plan = alliance.plan(sql, VALUES).apply_reductions()
     assert alliance.assert_matches_pooled(plan, sql, VALUES) == 10
 
 

@@ -68,7 +68,7 @@ def describe_layouts(alliance, sql, stage_plan):
     for fragment, keys, layout in zip(
         create_plan(request).fragments, find_hash_keys(request), stage_plan.layouts, strict=True
     ):
-        text = " ".join(keys.expressions[index] for index in layout.key_indexes)
+        text = " ".join(keys.expressions[index].sql for index in layout.key_indexes)
         names = (column.name for column in fragment.columns if f"({column.name} " in text)
         descriptions.append(" ".join([fragment.table, *names]))
     return sorted(descriptions)

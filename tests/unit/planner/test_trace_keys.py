@@ -15,6 +15,6 @@ SELECT count(*) FROM reached WHERE hop + 100 NOT IN (SELECT account FROM listed)
 @pytest.mark.parametrize(("column", "is_output"), [("dst", True), ("src", False)])
 def test_trace_outputs_a_column_that_its_keys_equal(alliance, column, is_output):
     plan = alliance.plan(TRACE.format(column=column), share=["payments.dst"])
-    assert plan.key_flows[0].first_hop_sql is not None
+    assert plan.key_flows[0].is_traced
     uses = {usage.column: usage.uses for usage in plan.column_usage}
     assert ("output" in uses["account"]) == is_output

@@ -53,7 +53,7 @@ async def create_scan(
         if (schema.owner, schema.table) == (fragment.owner, fragment.table)
     )
     requester = f"{contract.requester}/{contract.requester_user}"
-    return Scan(fragment, contract.parameters, columns, parts, requester=requester)
+    return Scan(fragment.spec, contract.parameters, columns, parts, requester=requester)
 
 
 @dataclass(frozen=True, slots=True)

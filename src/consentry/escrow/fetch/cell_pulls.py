@@ -138,7 +138,7 @@ class CellPuller:
         self, fragment: Fragment, terms: Mapping[str, RetentionTerm], part_ids: Sequence[str]
     ) -> Iterator[HeldSet]:
         """Yield the usable sets. Those that a complete one makes redundant fall out of use."""
-        resources, derivation = self._resources, find_derivation(fragment) or ""
+        resources, derivation = self._resources, find_derivation(fragment.spec) or ""
         now, nodes = resources.environment.get_time(), self._list_usable_nodes()
         for sets in self._retained.index.iter_sets_by_part(self._owner, fragment.table, part_ids):
             complete: set[tuple[str, str]] = set()  # Derivations and columns
@@ -251,7 +251,7 @@ class CellPuller:
             return None
         columns = list(dict.fromkeys(name for item in sets for name in item.columns))
         table, label = offer.fragment.table, f"Cells of {', '.join(columns)}"
-        if find_derivation(offer.fragment):
+        if offer.fragment.spec.is_aggregated:
             label = f"Partial aggregates of {', '.join(offer.fragment.source_columns)}"
         return RetainedCells(
             blob=Blob(load.object_id, loaded.object_bytes, ""),

@@ -105,7 +105,7 @@ async def _stage_with_keys(
     await stage_fragments([item for item in plan.fragments if item.name not in targets])
     for name, flows in targets.items():
         target, is_last = plan.get_fragment(name), name == next(reversed(targets))
-        if flows[0].first_hop_sql is None:
+        if not flows[0].is_traced:
             keys = await collect_flow_keys(flows[0])
             await stage_fragments([target], KeySet(flows, keys) if keys else None, is_last=is_last)
         elif not await trace_fragment(target, flows):

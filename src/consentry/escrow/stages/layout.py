@@ -21,6 +21,7 @@ from consentry.escrow.fetch.part_ranges import (
 from consentry.escrow.store.objects import SavedStep
 from consentry.escrow.store.saved_steps import Reuse
 from consentry.ir.plan import Fragment
+from consentry.ir.scans import Distinct
 from consentry.ir.stages import FragmentLayout, Stage, StageInput, StagePlan, StageRequest
 from consentry.model.encoding import compute_digest
 from consentry.model.errors import InvalidContractError
@@ -156,7 +157,7 @@ class ExecutionLayout(Struct, frozen=True):
             return stage.is_deterministic
         # Another scan may group the table's parts differently.
         fragment = self.get_fragment(name)
-        is_reduced = fragment.aggregates or fragment.deduplicated_sql
+        is_reduced = fragment.apply_reduction().spec.is_grouped
         # A share without a hash key is divided by the sizes of its segments.
         is_unhashed = name in self.shares and not self.get_layout(name).key_indexes
         return not (is_reduced or is_unhashed or name in self.plan.numbered_fragments)
@@ -308,7 +309,8 @@ def can_combine_scans(plan: StagePlan, fragment: Fragment) -> bool:
     Two scans may group the parts differently. They then keep other rows under a LIMIT, and
     represent a group by other combinations of its minimums, which a hash of all columns reads.
     """
-    sql = fragment.deduplicated_sql or ""
     layout = next(item for item in plan.layouts if item.fragment_name == fragment.name)
     hashes_all_columns = layout.spreads_nulls or not layout.key_indexes
-    return "LIMIT" not in sql and not (hashes_all_columns and sql.count("min(released.") > 1)
+    if isinstance(fragment.reduction, Distinct):
+        return not hashes_all_columns or len(fragment.reduction.minimum_columns) <= 1
+    return fragment.reduction is None

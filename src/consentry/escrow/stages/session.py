@@ -24,6 +24,8 @@ from consentry.escrow.store.objects import check_retention
 from consentry.escrow.store.retained_inputs import RetainedInputs
 from consentry.escrow.store.step_access import StepAccess
 from consentry.ir.plan import Plan
+from consentry.ir.scan_sql import format_reduction, format_truncation
+from consentry.ir.scans import OWNER_PARAMETER
 from consentry.ir.stages import Stage, StageInput, format_fragment_hash, list_block_buckets
 from consentry.model.errors import UnavailableError
 from consentry.model.sql import quote_identifier
@@ -32,7 +34,6 @@ from consentry.runtime.priority import Priority
 from consentry.runtime.task_index import TaskIndex
 from consentry.runtime.tasks import TaskSet, gather_or_cancel
 from consentry.runtime.timings import Stopwatch
-from consentry.wire.retention import format_remaining_sql
 from consentry.wire.saved_steps import StepPiece
 from consentry.workers.interface import (
     Job,
@@ -178,11 +179,12 @@ class Session:
 
     async def _load_share(self, name: str, share_index: int) -> ShuffleBlockParts:
         """Also drop the rows that a fresh release would have omitted."""
-        fragment = self._layout.get_fragment(name)
-        if self._execution.conditions.allows_single_values:
-            fragment = replace(fragment, sql=fragment.deduplicated_sql or fragment.sql)
-        sql = format_remaining_sql(fragment)
-        sql = f"WITH source AS (FROM {quote_identifier(name)}) SELECT * FROM ({sql})"
+        spec = self._layout.get_fragment(name).apply_reduction().spec
+        sql = f"FROM {quote_identifier(name)}"
+        # The owner has applied the terms, and only it can bind its name.
+        needs_owner = OWNER_PARAMETER in replace(spec, terms=()).parameters
+        if self._execution.conditions.allows_single_values and not needs_owner:
+            sql = format_reduction(spec, sql)
         task = await self._create_hash_task(name, sql)
         relations = (Relation(name, task.stage.columns),)
 
@@ -201,9 +203,9 @@ class Session:
         all_keys = await self._resources.engine.find_hash_keys(computation)
         keys = next(item for item in all_keys if item.fragment_name == name)
         hash_sql = format_fragment_hash(keys, self._layout.get_layout(name))
-        fragment = replace(self._layout.get_fragment(name), sql=sql)
+        spec = self._layout.get_fragment(name).spec
         inputs = (StageInput(name, name, "split"),)
-        stage = Stage(name, inputs, fragment.truncated_sql, fragment.columns, hash_sql)
+        stage = Stage(name, inputs, format_truncation(spec, sql), spec.columns, hash_sql)
         return StageTask(stage, 0, self._layout.bucket_count, self._layout.plan.engine_version)
 
     async def _compute_stage(

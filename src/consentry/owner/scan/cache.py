@@ -39,32 +39,19 @@ class _Entry:
 
 def compute_task_key(task: ScanTask, is_compressed: bool) -> str | None:
     """Return None if no other run can have the task's output. A new field becomes part of it."""
-    scan, fragment = task.scan, task.scan.fragment
-    has_hash_parameter = scan.bucket_hash is not None and "$" in scan.bucket_hash.sql
-    if not task.content_keys or not all(task.content_keys) or scan.cells or has_hash_parameter:
+    scan = task.scan
+    has_hash_parameter = scan.bucket_hash is not None and bool(scan.bucket_hash.parameters)
+    if not task.is_cacheable or scan.spec.has_run_inputs or scan.cells or has_hash_parameter:
         return None
-    # The content keys stand for the SQL, and the other texts only describe it.
-    fragment = replace(
-        fragment,
-        name="",
-        sql="",
-        count_sql="",
-        pruning_sql=None,
-        deduplicated_sql=None,
-        row_filter=None,
-        filter_terms=(),
-        inferred_terms=(),
-    )
     scan = replace(
         scan,
-        fragment=fragment,
         parameters=(),
         requester="",
         part_range_count=1,
         expected_bytes=None,
         is_selective=False,
     )
-    return compute_digest((scan, task.content_keys, is_compressed))
+    return compute_digest((scan, is_compressed))
 
 
 class ScanCache:

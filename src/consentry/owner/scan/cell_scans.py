@@ -15,7 +15,9 @@ import pyarrow
 from blake3 import blake3
 from msgspec.structs import replace
 
-from consentry.ir.plan import Column, format_filtered_sql
+from consentry.ir.plan import Column
+from consentry.ir.scan_sql import format_scan
+from consentry.ir.scans import Output
 from consentry.model.encoding import compute_digest
 from consentry.model.errors import UnavailableError
 from consentry.model.part_files import PartFile
@@ -25,7 +27,7 @@ from consentry.owner.scan.evaluation import (
     hide_engine_errors,
     iter_bucket_segments,
 )
-from consentry.owner.scan.proofs import PartProof, prove_filter
+from consentry.owner.scan.pruning import PartMatch, match_parts
 from consentry.owner.scan.sources import open_source
 from consentry.streams.codec.cells import (
     CHUNK_ROW_COUNT,
@@ -42,17 +44,13 @@ from consentry.streams.codec.cells import (
 )
 from consentry.streams.codec.integers import view_array
 from consentry.streams.codec.segments import EncodedSegment
-from consentry.wire.retention import (
-    ROW_INDEX_COLUMN,
-    ROWS_PER_SELECTED_ROW_MAX,
-    CellSet,
-    has_parameter,
-)
+from consentry.wire.retention import ROW_INDEX_COLUMN, ROWS_PER_SELECTED_ROW_MAX, CellSet
 from consentry.workers import database
 from consentry.workers.interface import CellScan, Scan
 
 # Sparser rows cost more to list in each request than to send again.
 _PART_ROWS_PER_RETAINED_ROW_MAX = 1024
+_ROW_INDEX_OUTPUT = Output(Column(ROW_INDEX_COLUMN, "BIGINT"))
 
 # Receives columns and a range of chunks. Yields those columns for every row of the chunks.
 _RowReader = Callable[[Sequence[Column], range], Iterable[pyarrow.RecordBatch]]
@@ -69,11 +67,11 @@ def iter_cell_segments(scan: Scan, member: str) -> Iterator[tuple[int, EncodedSe
             yield from iter_bucket_segments(fresh_scan, member, is_compressed=True)
             fresh_parts.clear()
 
-    with hide_engine_errors(scan.fragment, member):
-        proofs = prove_filter(scan.cells.filter_sql, scan, values)
-    for part, proof in zip(scan.parts, proofs, strict=True):
-        with hide_engine_errors(scan.fragment, member):
-            part_scan = _PartScan(replace(scan, parts=(part,)), scan.cells, proof, values)
+    with hide_engine_errors(scan.spec, member):
+        matches = match_parts(scan, values)
+    for part, match in zip(scan.parts, matches, strict=True):
+        with hide_engine_errors(scan.spec, member):
+            part_scan = _PartScan(replace(scan, parts=(part,)), scan.cells, match, values)
             messages = part_scan.create_messages()
         if messages is None:
             fresh_parts.append(part)
@@ -85,16 +83,16 @@ def iter_cell_segments(scan: Scan, member: str) -> Iterator[tuple[int, EncodedSe
 
 class _PartScan:
     def __init__(
-        self, scan: Scan, cells: CellScan, proof: PartProof, values: Mapping[str, Any]
+        self, scan: Scan, cells: CellScan, match: PartMatch, values: Mapping[str, Any]
     ) -> None:
-        self._scan = scan
+        self._scan = replace(scan, spec=scan.spec.omit_terms(match.proved_terms))
         self._cells = cells
-        self._proof = proof
+        self._row_count = match.row_count
         self._values = values
         self._part_id = scan.parts[0].blob_id
         self._derivation = cells.derivation
         if cells.derivation:  # Equal for two filters only if they select the same rows of the part
-            context = proof.unproved_terms, scan.table_columns, duckdb.__version__
+            context = self._scan.spec.stated_terms, scan.table_columns, duckdb.__version__
             self._derivation += compute_digest(context)[:32]
 
     def create_messages(self) -> list[PartCells] | None:
@@ -102,8 +100,8 @@ class _PartScan:
         return self._select_aggregates() if self._derivation else self._select_rows()
 
     def _select_rows(self) -> list[PartCells] | None:
-        row_count = self._proof.row_count
-        is_proved = not self._proof.unproved_terms and self._cells.condition_sql is None
+        spec, row_count = self._scan.spec, self._row_count
+        is_proved = not spec.terms and spec.key_match is None
         selection = (1 << row_count) - 1 if is_proved else self._evaluate_filter()
         if not selection:
             return []
@@ -115,9 +113,9 @@ class _PartScan:
 
     def _select_aggregates(self) -> list[PartCells] | None:
         """Aggregates that depend on a parameter would seldom be needed again."""
-        if any(map(has_parameter, self._proof.unproved_terms)):
+        if (spec := self._scan.spec).has_run_inputs:
             return None
-        columns = self._scan.fragment.columns
+        columns = self._scan.spec.columns
         for set_index, item, rows in self._iter_retained_sets():
             # Two evaluations order their groups differently, so the columns of one set serve alone.
             if len(columns) == len(item.columns) and all(map(item.has_column, columns)):
@@ -128,19 +126,19 @@ class _PartScan:
         if not self._cells.fills:
             return None
         with open_source(replace(self._scan, cells=None)) as cursor:
-            table = database.open_reader(cursor, self._scan.fragment.sql, self._values).read_all()
+            sql = format_scan(spec)
+            table = database.open_scan_reader(cursor, sql, self._values, spec.parameters).read_all()
         if not (row_count := table.num_rows):
             return []
         selection = (1 << row_count) - 1
         return [self._create_message(selection, row_count, lambda *_: table.to_batches())]
 
     def _evaluate_filter(self) -> int:
-        sql = self._cells.filter_sql.replace("count(*)", ROW_INDEX_COLUMN, 1)
-        if self._cells.condition_sql is not None:
-            sql = format_filtered_sql(sql, self._cells.condition_sql)
-        is_selected = numpy.zeros(self._proof.row_count, numpy.bool)
+        spec = replace(self._scan.spec, outputs=(_ROW_INDEX_OUTPUT,), reduction=None)
+        sql = format_scan(spec)
+        is_selected = numpy.zeros(self._row_count, numpy.bool)
         with open_source(self._scan) as cursor:
-            for batch in database.open_reader(cursor, sql, self._values):
+            for batch in database.open_scan_reader(cursor, sql, self._values, spec.parameters):
                 is_selected[view_array(batch.column(0), "<i8")] = True
         return int.from_bytes(numpy.packbits(is_selected, bitorder="little").tobytes(), "little")
 
@@ -150,11 +148,11 @@ class _PartScan:
             f"WHERE {ROW_INDEX_COLUMN} >= {chunks.start * CHUNK_ROW_COUNT} "
             f"AND {ROW_INDEX_COLUMN} < {chunks.stop * CHUNK_ROW_COUNT}"
         )
-        with open_source(replace(self._scan, key_filter=None)) as cursor:
-            yield from database.open_reader(cursor, sql, {})
+        with open_source(replace(self._scan, join_keys=None)) as cursor:
+            yield from database.open_scan_reader(cursor, sql, {}, ())
 
     def _create_message(self, selection: int, row_count: int, read_rows: _RowReader) -> PartCells:
-        columns = self._scan.fragment.columns
+        columns = self._scan.spec.columns
         missing = dict.fromkeys(columns, selection)
         sources: dict[Column, list[SetKey]] = {column: [] for column in columns}
         complete_columns = set()

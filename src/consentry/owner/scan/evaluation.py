@@ -1,14 +1,15 @@
 """Evaluates a fragment over an owner's Parquet parts."""
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 import duckdb
 import pyarrow
 
-from consentry.contracts.description import describe_fragment_failure
-from consentry.ir.plan import OWNER_COLUMN_NAME, Fragment
+from consentry.contracts.description import describe_scan_failure
+from consentry.ir.scan_sql import format_row_count, format_scan
+from consentry.ir.scans import OWNER_PARAMETER, ScanSpec, list_parameters
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
 from consentry.owner.scan.lookups import format_lookup_source
 from consentry.owner.scan.sources import open_source, open_view
@@ -30,37 +31,42 @@ def iter_bucket_segments(
     scan: Scan, member: str, is_compressed: bool
 ) -> Iterator[tuple[int, EncodedSegment]]:
     """Yield each segment after its bucket, which is 0 if the scan has no `bucket_hash`."""
-    values = get_parameter_values(scan, member)
-    with hide_engine_errors(scan.fragment, member):
+    spec, bucket_hash, values = scan.spec, scan.bucket_hash, get_parameter_values(scan, member)
+    names = spec.parameters.union(bucket_hash.parameters if bucket_hash else ())
+    with hide_engine_errors(spec, member):
         lookup_sql = format_lookup_source(scan, values)
         with open_view(scan, lookup_sql) if lookup_sql else open_source(scan) as cursor:
-            sql = format_bucket_query(scan.fragment.truncated_sql, scan.bucket_hash)
-            sql = format_exact_query(cursor, sql, values, scan.fragment.columns, is_lossless=True)
-            with database.open_reader(cursor, sql, values) as reader:
-                is_unordered = scan.fragment.is_unordered
-                yield from encode_buckets(reader, scan.bucket_hash, is_compressed, is_unordered)
+            sql = format_bucket_query(format_scan(spec), bucket_hash)
+            sql = format_exact_query(cursor, sql, values, spec.columns, is_lossless=True)
+            with database.open_scan_reader(cursor, sql, values, names) as reader:
+                yield from encode_buckets(reader, bucket_hash, is_compressed, spec.is_unordered)
 
 
 def count_rows(scan: Scan, member: str) -> int:
-    with hide_engine_errors(scan.fragment, member), open_source(scan) as cursor:
-        values = get_parameter_values(scan, member)
-        table = database.open_reader(cursor, scan.fragment.count_sql, values).read_all()
-        return int(table[0][0].as_py())
+    terms = scan.spec.stated_terms
+    sql = format_row_count(terms)
+    return int(_fetch_row(scan, sql, list_parameters(terms), member)[0])
 
 
-def collect_keys(scan: Scan, keys_sql: str, member: str) -> JoinKeys | None:
-    with hide_engine_errors(scan.fragment, member), open_source(scan) as cursor:
+def collect_keys(scan: Scan, member: str) -> JoinKeys | None:
+    """The reduction of `scan.spec` must be a `KeySet`."""
+    sql = format_key_list_sql(format_scan(scan.spec))
+    return create_join_keys(*_fetch_row(scan, sql, scan.spec.parameters, member))
+
+
+def _fetch_row(scan: Scan, sql: str, parameter_names: Iterable[str], member: str) -> list[Any]:
+    with hide_engine_errors(scan.spec, member), open_source(scan) as cursor:
         values = get_parameter_values(scan, member)
-        table = database.open_reader(cursor, format_key_list_sql(keys_sql), values).read_all()
-        return create_join_keys(table[0][0].as_py(), table[1][0].as_py())
+        table = database.open_scan_reader(cursor, sql, values, parameter_names).read_all()
+        return [column[0].as_py() for column in table.columns]
 
 
 def get_parameter_values(scan: Scan, member: str) -> dict[str, Any]:
-    return database.get_parameter_values(scan.parameters) | {OWNER_COLUMN_NAME: member}
+    return database.get_parameter_values(scan.parameters) | {OWNER_PARAMETER: member}
 
 
 @contextlib.contextmanager
-def hide_engine_errors(fragment: Fragment, member: str) -> Iterator[None]:
+def hide_engine_errors(spec: ScanSpec, member: str) -> Iterator[None]:
     """The text of an error of DuckDB or Arrow can quote cell values."""
     try:
         yield
@@ -71,5 +77,5 @@ def hide_engine_errors(fragment: Fragment, member: str) -> Iterator[None]:
             raise create_corruption_error() from None
         if database.is_storage_error(error):
             raise UnavailableError("the owner's node ran out of disk space") from None
-        message = describe_fragment_failure(fragment, member)
+        message = describe_scan_failure(spec, member)
         raise RefusedError(RefusalReason.EXECUTION_FAILED, member, message) from None

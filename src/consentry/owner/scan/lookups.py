@@ -5,14 +5,13 @@ decodes every column of every row, and then filters. The scan still applies its 
 """
 
 from collections.abc import Mapping
-from functools import lru_cache
 from typing import Any
 
 import duckdb
 from msgspec.structs import replace
 
-from consentry.dialect.database import SqlError, parse_statements
-from consentry.dialect.syntax import iter_nodes
+from consentry.ir.scan_sql import format_where_clause
+from consentry.ir.scans import SOURCE_RELATION, ScanSpec, list_parameters
 from consentry.owner.scan.sources import format_source, open_view
 from consentry.wire.retention import ROW_INDEX_COLUMN
 from consentry.workers import database
@@ -20,7 +19,6 @@ from consentry.workers.interface import Scan
 from consentry.workers.part_file_system import format_relation
 
 _PART_INDEX_COLUMN = "file_index"  # DuckDB's name
-_COUNT_PREFIX = "SELECT count(*) "
 # With more matches, the second pass would decode most pages.
 _MATCH_COUNT_PER_PART_MAX = 32
 
@@ -29,7 +27,7 @@ def format_lookup_source(scan: Scan, values: Mapping[str, Any]) -> str | None:
     """Return a query for the rows that pass the row filter, or None to scan all rows."""
     names = {column.name.lower() for column in scan.table_columns}
     if (
-        not (scan.is_selective and scan.parts and _is_lookup(scan.fragment.count_sql))
+        not (scan.is_selective and scan.parts and _is_lookup(scan.spec))
         or not names.isdisjoint((_PART_INDEX_COLUMN, ROW_INDEX_COLUMN))  # They would hide DuckDB's
         or (matches := _find_matches(scan, values)) is None
     ):
@@ -43,17 +41,8 @@ def format_lookup_source(scan: Scan, values: Mapping[str, Any]) -> str | None:
     return " UNION ALL ".join(queries) or format_source((), scan.table_columns)
 
 
-@lru_cache(maxsize=256)
-def _is_lookup(count_sql: str) -> bool:
-    """Return whether the row filter has a disjunction over several columns."""
-    try:
-        return count_sql.startswith(_COUNT_PREFIX) and any(
-            len({name for item in iter_nodes(node) for name in item.get("column_names", ())}) > 1
-            for node in iter_nodes(parse_statements(count_sql))
-            if node.get("type") == "CONJUNCTION_OR"
-        )
-    except (SqlError, RecursionError):
-        return False
+def _is_lookup(spec: ScanSpec) -> bool:
+    return any(term.is_disjunction and len(term.expression.columns) > 1 for term in spec.terms)
 
 
 def _find_matches(scan: Scan, values: Mapping[str, Any]) -> dict[int, list[int]] | None:
@@ -65,10 +54,12 @@ def _find_matches(scan: Scan, values: Mapping[str, Any]) -> dict[int, list[int]]
     )
     view_sql = f"SELECT {casts}, {indexes} FROM {relation}"
     limit = _MATCH_COUNT_PER_PART_MAX * len(scan.parts)
-    sql = f"SELECT {indexes} {scan.fragment.count_sql.removeprefix(_COUNT_PREFIX)} LIMIT {limit}"
+    terms = scan.spec.terms
+    sql = f"SELECT {indexes} FROM {SOURCE_RELATION}{format_where_clause(terms)} LIMIT {limit}"
     try:
-        with open_view(replace(scan, key_filter=None), view_sql) as cursor:
-            table = database.open_reader(cursor, sql, values).read_all()
+        with open_view(replace(scan, join_keys=None), view_sql) as cursor:
+            reader = database.open_scan_reader(cursor, sql, values, list_parameters(terms))
+            table = reader.read_all()
     except (duckdb.Error, OSError):  # Such as a cast of a row that the scan's other filters drop
         return None
     matches: dict[int, list[int]] = {}

@@ -50,9 +50,9 @@ def count_rows(scan: Scan) -> int:
     return scans.count_rows(scan, _member)
 
 
-def collect_keys(scan: Scan, keys_sql: str) -> tuple[JoinKeys | None]:
+def collect_keys(scan: Scan) -> tuple[JoinKeys | None]:
     database.apply_settings(threads=1)
-    return (scans.collect_keys(scan, keys_sql, _member),)
+    return (scans.collect_keys(scan, _member),)
 
 
 def start_scan(scan: Scan, is_compressed: bool, thread_count: int) -> ScanOutput:

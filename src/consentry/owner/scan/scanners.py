@@ -6,6 +6,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from consentry.ir.scans import KeySet
 from consentry.model.errors import (
     DiskWriteError,
     RefusalReason,
@@ -85,7 +86,7 @@ class Scanners:
             return await self._count_rows(scan, priority)
 
     async def collect_own_keys(
-        self, scan: Scan, keys_sql: str, target_bytes: float
+        self, scan: Scan, key_set: KeySet, target_bytes: float
     ) -> JoinKeys | None:
         scan = await self.estimate_scan(scan)
         tasks = list_scan_tasks([scan])
@@ -99,7 +100,8 @@ class Scanners:
             _CHEAP_KEY_SCAN_COST, OUTPUT_COST_FACTOR * target_bytes
         ):
             return None
-        arguments = (replace(scan, parts=parts, estimate=None), keys_sql)
+        spec = replace(scan.spec, reduction=key_set)
+        arguments = (replace(scan, spec=spec, parts=parts, estimate=None),)
         pool = self._get_pool(is_bulk=source_bytes > _KEY_SOURCE_BYTES_MIN)
         try:
             async with self._acquire_worker(Priority(scan.requester, cost), pool) as worker:
@@ -205,7 +207,7 @@ class Scanners:
         return RefusedError(
             RefusalReason.EXECUTION_FAILED,
             self._member,
-            f"the part of the SQL that {self._member} evaluates on table {scan.fragment.table} "
+            f"the part of the SQL that {self._member} evaluates on table {scan.spec.table} "
             f"{cause}. Read fewer rows, or compute smaller values.",
         )
 

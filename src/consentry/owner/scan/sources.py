@@ -7,13 +7,14 @@ from dataclasses import dataclass
 
 import duckdb
 
-from consentry.ir.plan import JOIN_KEY_COUNT_MAX, JOIN_KEYS_RELATION, Column
+from consentry.ir.plan import JOIN_KEY_COUNT_MAX, Column
+from consentry.ir.scans import JOIN_KEYS_RELATION
 from consentry.model.errors import InvalidRequestError
 from consentry.model.part_files import PartFile
 from consentry.model.sql import quote_identifier
 from consentry.wire.retention import ROW_INDEX_COLUMN
 from consentry.workers import database
-from consentry.workers.interface import JOIN_KEY_BYTES_MAX, KeyFilter, Scan
+from consentry.workers.interface import JOIN_KEY_BYTES_MAX, Scan
 from consentry.workers.part_file_system import format_relation, mount_parts
 
 _IDLE_VIEW_COUNT_MAX = 32
@@ -61,7 +62,7 @@ def open_view(scan: Scan, sql: str, *, may_decode: bool = False) -> Iterator[dat
             cursor.execute(f"CREATE TEMP VIEW source AS {sql}")
         elif may_decode and view.decoded_bytes is None:
             view.decoded_bytes = _decode_source(cursor, scan.table_columns)
-        with _bind_join_keys(cursor, scan.key_filter):
+        with _bind_join_keys(cursor, scan):
             yield cursor
         on_failure.pop_all()
     _idle_views.insert(0, view)
@@ -104,12 +105,12 @@ def format_source(
 
 
 @contextlib.contextmanager
-def _bind_join_keys(cursor: database.Cursor, key_filter: KeyFilter | None) -> Iterator[None]:
+def _bind_join_keys(cursor: database.Cursor, scan: Scan) -> Iterator[None]:
     """If the body fails, the table ends with `cursor`."""
-    if key_filter is None:
+    keys, key_match = scan.join_keys, scan.spec.key_match
+    if keys is None or key_match is None:
         yield
         return
-    keys = key_filter.keys
     if keys.count > JOIN_KEY_COUNT_MAX or len(keys.data) > JOIN_KEY_BYTES_MAX:
         raise InvalidRequestError(
             f"the join keys exceed {JOIN_KEY_COUNT_MAX} values or {JOIN_KEY_BYTES_MAX} bytes"
@@ -118,14 +119,14 @@ def _bind_join_keys(cursor: database.Cursor, key_filter: KeyFilter | None) -> It
     try:
         [(row_count,)] = cursor.execute(
             f"CREATE TEMP TABLE {JOIN_KEYS_RELATION} AS "
-            f"SELECT CAST({texts} AS {key_filter.key_type}) AS key",
+            f"SELECT CAST({texts} AS {key_match.key_type}) AS key",
             {"keys": keys.data.decode()},
         ).fetchall()
     except (UnicodeDecodeError, duckdb.InvalidInputException, duckdb.DataError):
         row_count = None
     if row_count != keys.count:
         raise InvalidRequestError(
-            f"the join keys are not a JSON array of {keys.count} {key_filter.key_type} values"
+            f"the join keys are not a JSON array of {keys.count} {key_match.key_type} values"
         )
     # DuckDB has no row count for parts with a declared schema, and would build on their side.
     with database.disable_optimizers("build_side_probe_side"):

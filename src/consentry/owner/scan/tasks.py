@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from consentry.model.part_files import PartFile
-from consentry.workers.interface import Scan, ScanEstimate
+from consentry.workers.interface import Scan
 from consentry.workers.messages import BUCKETED_BYTES_MAX
 
 # Encoding and sending a byte costs about as much CPU time as filtering this many.
@@ -23,10 +23,10 @@ _SELECTIVE_ROW_BYTES_MAX = 0.01  # A few rows of an estimate's sample
 @dataclass(frozen=True, slots=True)
 class ScanTask:
     input_index: int
-    scan: Scan  # Over consecutive candidate parts
+    scan: Scan  # Over consecutive candidate parts, without the terms that all their rows pass
     cost: float  # In bytes filtered
     output_bytes: float
-    content_keys: tuple[str, ...] = ()  # Of its parts
+    is_cacheable: bool = False
 
     @property
     def is_long(self) -> bool:
@@ -57,22 +57,27 @@ def _iter_tasks(input_index: int, scan: Scan) -> Iterator[ScanTask]:
         return
     row_cost = estimate.filter_row_bytes + OUTPUT_COST_FACTOR * estimate.output_row_bytes
     # An aggregate with few groups gains nothing from a long task.
-    has_many_groups = scan.fragment.is_grouped and estimate.output_row_bytes >= 1
+    has_many_groups = scan.spec.is_grouped and estimate.output_row_bytes >= 1
     row_count_max = _AGGREGATED_ROW_COUNT_MAX if has_many_groups else _TASK_COST / row_cost
     if scan.bucket_hash is not None and estimate.output_row_bytes:
         output_bytes = min(scan.bucket_hash.bucket_count * _BUCKET_BYTES_TARGET, BUCKETED_BYTES_MAX)
         target = min(output_bytes / estimate.output_row_bytes, _AGGREGATED_ROW_COUNT_MAX)
         row_count_max = max(row_count_max, target)
     is_selective = estimate.output_row_bytes < _SELECTIVE_ROW_BYTES_MAX
-    for indexes in _group_parts(estimate, row_count_max):
+    proved_terms = estimate.proved_terms or (frozenset(),) * len(scan.parts)
+    specs = {indexes: scan.spec.omit_terms(indexes) for indexes in set(proved_terms)}
+    are_shared = [not specs[indexes].has_run_inputs for indexes in proved_terms]
+    for indexes in _group_parts(estimate.row_counts, are_shared, row_count_max):
         row_count = sum(estimate.row_counts[index] for index in indexes)
-        parts = tuple(scan.parts[index] for index in indexes)
+        selected = _select_parts(scan, tuple(scan.parts[index] for index in indexes))
+        proved = frozenset.intersection(*[proved_terms[i] for i in indexes] or [frozenset()])
+        spec = specs.get(proved) or scan.spec.omit_terms(proved)
         yield ScanTask(
             input_index,
-            replace(_select_parts(scan, parts), estimate=None, is_selective=is_selective),
+            replace(selected, spec=spec, estimate=None, is_selective=is_selective),
             row_count * row_cost,
             row_count * estimate.output_row_bytes,
-            tuple(estimate.content_keys[index] for index in indexes if estimate.content_keys),
+            is_cacheable=bool(indexes and estimate.proved_terms),
         )
 
 
@@ -85,9 +90,13 @@ def _select_parts(scan: Scan, parts: tuple[PartFile, ...]) -> Scan:
     return replace(scan, parts=parts, cells=cells)
 
 
-def _group_parts(estimate: ScanEstimate, row_count_max: float) -> Iterator[list[int]]:
-    """Omit the parts without candidate rows. Yield at least one group, which may be empty."""
-    row_counts, keys = estimate.row_counts, estimate.content_keys
+def _group_parts(
+    row_counts: Sequence[int], are_shared: Sequence[bool], row_count_max: float
+) -> Iterator[list[int]]:
+    """Omit the parts without candidate rows. Yield at least one group, which may be empty.
+
+    `are_shared` says for each part whether other runs can have its output.
+    """
     # Each append changes the last, small parts. They would make the whole group miss the cache.
     small_row_count = max(row_counts, default=0) // 2
     group: list[int] = []
@@ -95,7 +104,7 @@ def _group_parts(estimate: ScanEstimate, row_count_max: float) -> Iterator[list[
     for index, row_count in enumerate(row_counts):
         if not row_count:
             continue
-        is_tail = bool(group and keys and keys[group[-1]]) and (
+        is_tail = bool(group and are_shared[group[-1]]) and (
             row_count < small_row_count <= row_counts[group[-1]]
         )
         if is_tail or (group and total + row_count > row_count_max):

@@ -59,7 +59,7 @@ from consentry.planner.distribution.partitionings import (
     is_grouped,
     project_partitionings,
 )
-from consentry.planner.inference.limits import LIMIT_SUM_TEMPLATE
+from consentry.planner.inference.limits import ROW_COUNT_SUM_TEMPLATE
 
 _OWNER_HASH_COST = 0.2  # Per byte, relative to an exchange: a key may unbalance the buckets
 _NULL_BUCKET_COST = 0.05  # Per byte, for the risk that NULL keys fill one bucket
@@ -327,7 +327,7 @@ class _Placer:
                 rows = replace(chain[-1], inputs=(rows,))
             if len(limit.clauses) > 1:
                 bounds = (item.children[0] for item in limit.clauses)
-                clause = create_generated("", LIMIT_SUM_TEMPLATE, *bounds)
+                clause = create_generated("", f"LIMIT {ROW_COUNT_SUM_TEMPLATE}", *bounds)
             byte_count = min(child.byte_count, self._search.byte_counts[limit])
             child = Placed(Limit((rows,), (clause,)), byte_count, probe=child.probe)
         relation = self._exchanges.gather(child).relation

@@ -67,6 +67,7 @@ from consentry.planner.planning import Draft, Planner, match_steps
 from consentry.planner.privacy.group_checks import CHECK_COLUMN_NAMES
 from consentry.planner.rewrites.equivalences import simplify_row_counts
 from consentry.planner.rewrites.join_order import order_joins
+from consentry.planner.scan_terms import describe_expression
 
 _RELATION_COUNT_MAX = 1000
 _SPREAD_COLUMN_COUNT_MAX = 4
@@ -145,7 +146,7 @@ class _Sources:
         spread = list(dict.fromkeys(wide_columns + columns))[:_SPREAD_COLUMN_COUNT_MAX]
         return FragmentKeys(
             fragment.name,
-            tuple(format_key(key, format_column) for key in keys),
+            tuple(describe_expression(k, format_key(k, format_column), schema) for k in keys),
             tuple(format_column(column.index) for column in spread),
         )
 
@@ -155,11 +156,7 @@ class _Sources:
 
     def _list_columns(self, fragment: Fragment) -> list[Expression]:
         """Return the released columns, without partial aggregates."""
-        names = {
-            column.name
-            for column in fragment.columns
-            if not fragment.aggregates or column.name.startswith("_key_")
-        }
+        names = {item.column.name for item in fragment.spec.outputs if not item.is_aggregate}
         leaf = self._leaves[fragment.name]
         columns = zip(leaf.schema, leaf.columns, strict=True)
         return [item for column, item in columns if column.name in names and is_hashable(item)]

@@ -6,21 +6,17 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from consentry.ir.plan import (
-    JOIN_KEY_COUNT_MAX,
-    Column,
-    ColumnUsage,
-    KeyFlow,
-    Plan,
-    format_filtered_sql,
-)
+from consentry.ir.plan import JOIN_KEY_COUNT_MAX, Column, ColumnUsage, KeyFlow, Plan
 from consentry.ir.relations import list_scans
+from consentry.ir.scan_sql import format_distinct_keys
 from consentry.model.errors import InvalidContractError
 from consentry.planner.analysis.lineage import OUTPUT, demand_columns, trace_columns
-from consentry.planner.fragments import format_at_owner
 from consentry.planner.inference.reads import FragmentReads, Key
 from consentry.planner.inference.traces import Trace, iter_traces
 from consentry.planner.relation_sql import ScanFormatter, format_relation
+from consentry.planner.scan_terms import (
+    create_owner_expression,
+)
 
 
 class KeyRoute(NamedTuple):
@@ -57,7 +53,7 @@ def list_routes(
         for match in reads.list_matches()
         if is_shared(match.source)
     ]
-    routes.sort(key=lambda item: item.sources[0].fragment.row_filter is None)
+    routes.sort(key=lambda item: not item.sources[0].fragment.spec.stated_terms)
     for fragment in plan.fragments:
         for trace in iter_traces(reads, fragment, is_shared):
             names = {reads.fragments[scan].name for scan in list_scans(trace.frontier)}
@@ -83,10 +79,7 @@ def choose_routes(plan: Plan, reads: FragmentReads, key_names: Sequence[str]) ->
 
 def add_key_flows(plan: Plan, routes: Sequence[KeyRoute], format_scan: ScanFormatter) -> Plan:
     flows = tuple(
-        flow
-        for route in routes
-        if route.is_usable
-        for flow in _iter_flows(plan, route, format_scan)
+        flow for route in routes if route.is_usable for flow in _iter_flows(route, format_scan)
     )
     shared = {
         (source.owner, source.table, flow.source_column.name)
@@ -107,10 +100,7 @@ def add_key_flows(plan: Plan, routes: Sequence[KeyRoute], format_scan: ScanForma
 
 
 def format_keys_sql(key_sql: str, source_sql: str) -> str:
-    return (
-        f"SELECT DISTINCT {key_sql} AS key FROM {source_sql} WHERE {key_sql} IS NOT NULL "
-        f"LIMIT {JOIN_KEY_COUNT_MAX + 1}"
-    )
+    return format_distinct_keys(key_sql, source_sql, JOIN_KEY_COUNT_MAX + 1)
 
 
 def _iter_frontier_columns(trace: Trace) -> Iterator[tuple[str | None, str, str]]:
@@ -146,11 +136,8 @@ def _sort_targets(routes: dict[str, KeyRoute]) -> list[str]:
         return []
 
 
-def _iter_flows(plan: Plan, route: KeyRoute, format_scan: ScanFormatter) -> Iterator[KeyFlow]:
-    target, trace = plan.get_fragment(route.target.fragment.name), route.trace
-    # No keys are sent under a minimum group size.
-    sql, condition = target.deduplicated_sql or target.sql, route.target.format_condition()
-    first_hop_sql = None
+def _iter_flows(route: KeyRoute, format_scan: ScanFormatter) -> Iterator[KeyFlow]:
+    target, trace, start = route.target, route.trace, None
     if trace is None:
         (source,) = route.sources
         keys_sql = format_keys_sql(source.format_on_output(may_fail=True), source.fragment.name)
@@ -158,9 +145,7 @@ def _iter_flows(plan: Plan, route: KeyRoute, format_scan: ScanFormatter) -> Iter
         keys_sql = format_keys_sql(
             "frontier", f"({format_relation(trace.frontier, ['frontier'], format_scan)})"
         )
-        start = format_at_owner(route.target.scan, trace.start) if trace.start else "false"
-        first_hop_sql = format_filtered_sql(sql, f"{condition} OR ({start})")
-        condition += f" AND ({start}) IS NOT TRUE"
+        start = trace.start and create_owner_expression(target.scan, trace.start)
     for key in route.sources:
         expression = (
             None if key.expression.kind == "column" else Column(key.text, key.expression.type)
@@ -169,12 +154,12 @@ def _iter_flows(plan: Plan, route: KeyRoute, format_scan: ScanFormatter) -> Iter
             yield KeyFlow(
                 key.fragment.name,
                 column,
-                target.name,
-                route.target.text,
+                target.fragment.name,
+                target.text,
                 keys_sql,
-                format_filtered_sql(sql, condition),
+                replace(target.create_match(key.expression.type), start=start),
                 expression,
-                first_hop_sql,
+                trace is not None,
                 tuple(name for name in route.input_names if name != key.fragment.name),
             )
 

@@ -24,9 +24,8 @@ from consentry.ir.relations import (
 )
 
 # Of a LIMIT and an OFFSET. NULL is no limit or no offset, and DuckDB binds LIMIT ALL as 2^63 - 1.
-LIMIT_SUM_TEMPLATE = (
-    "LIMIT least(CAST(CAST({} AS BIGINT) AS HUGEINT) + coalesce(CAST({} AS BIGINT), 0), "
-    f"{2**61})"
+ROW_COUNT_SUM_TEMPLATE = (
+    f"least(CAST(CAST({{}} AS BIGINT) AS HUGEINT) + coalesce(CAST({{}} AS BIGINT), 0), {2**61})"
 )
 _COUNT_TEMPLATES = ("LIMIT \0", "OFFSET \0")
 

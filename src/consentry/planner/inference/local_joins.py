@@ -9,8 +9,8 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from consentry.ir.expressions import INTEGER_TYPES
-from consentry.ir.plan import Column, Fragment, KeyCheck, LocalJoin, Plan
-from consentry.planner.inference.key_flows import format_keys_sql
+from consentry.ir.plan import JOIN_KEY_COUNT_MAX, Fragment, KeyCheck, LocalJoin, Plan
+from consentry.ir.scans import KeyRange, KeySet
 from consentry.planner.inference.reads import FragmentReads, Key, Match
 
 
@@ -22,17 +22,15 @@ def add_local_joins(plan: Plan, reads: FragmentReads, *, allows_checks: bool) ->
         sources = [join.source_fragment for join in joins]
         is_chained = source.name in targets or target.name in (*targets, *sources)
         if (match.is_local or allows_checks) and not is_chained:
-            keys_sql = format_keys_sql(
-                match.source.format_on_output(may_fail=True), f"({source.sql}) AS {source.name}"
-            )
+            key = match.source.create_output_expression(may_fail=True)
             joins.append(
                 LocalJoin(
                     source.name,
-                    Column(match.source.text, match.source.expression.type),
+                    match.source.text,
                     target.name,
                     match.target.text,
-                    keys_sql,
-                    match.target.format_condition(),
+                    KeySet(key, JOIN_KEY_COUNT_MAX + 1),
+                    match.target.create_match(key.type),
                     None if match.is_local else _create_check(match, target),
                 )
             )
@@ -71,30 +69,22 @@ def _merits_check(match: Match) -> bool:
         return False
     is_own_key = _is_own_key(match)
     if _has_ranges(target):
-        return is_own_key or target.fragment.row_filter is None
+        return is_own_key or not target.fragment.spec.stated_terms
     return is_own_key and len(target.fragment.columns) > 1
 
 
 def _create_check(match: Match, target: Fragment) -> KeyCheck:
-    source, key, key_type = match.source.fragment, match.target, match.target.expression.type
-    value, rows = key.format_on_output(), f"({target.sql}) AS {target.name}"
+    source, key = match.source.fragment, match.target
+    value = key.create_output_expression()
+    reduction: KeyRange | KeySet
     if _has_ranges(key):
-        names, condition = ["low", "high"], "reference.key BETWEEN proof.low AND proof.high"
-        sql = f"SELECT min({value}) AS low, max({value}) AS high FROM {rows} HAVING count(*) > 0"
+        reduction, condition = KeyRange(value), "reference.key BETWEEN proof.low AND proof.high"
     else:
-        names, condition = ["key"], "reference.key = proof.key"
-        sql = f"SELECT DISTINCT {value} AS key FROM {rows}"
-    proof = replace(
-        target,
-        name=f"{target.name}_keys",
-        sql=sql,
-        columns=tuple(Column(name, key_type) for name in names),
-        source_columns=tuple(column.name for column in key.columns),
-        deduplicated_sql=None,
-        is_unordered=True,
-        time_units=(),
-    )
-    typed = ", ".join(f"CAST({name} AS {key_type}) AS {name}" for name in names)
+        reduction, condition = KeySet(value), "reference.key = proof.key"
+    names = tuple(column.name for column in key.columns)
+    spec = replace(target.spec, source_columns=names, reduction=reduction, is_unordered=True)
+    proof = Fragment(f"{target.name}_keys", target.owner, spec)
+    typed = ", ".join(f"CAST({item.name} AS {item.type}) AS {item.name}" for item in spec.columns)
     # A key that the target's owner references too is among the rows that it releases.
     check_sql = (
         f"WITH reference AS (SELECT DISTINCT {_format_owner(source)} AS owner, "
@@ -104,7 +94,7 @@ def _create_check(match: Match, target: Fragment) -> KeyCheck:
         f"ON {condition} AND reference.owner <> proof.owner) "
         "ANTI JOIN reference USING (owner, key) LIMIT 1"
     )
-    return KeyCheck(proof, check_sql, _has_ranges(key))
+    return KeyCheck(proof, check_sql)
 
 
 def _format_owner(fragment: Fragment) -> str:

@@ -5,30 +5,34 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
-from consentry.dialect.database import format_identifier
-from consentry.dialect.expression_sql import format_expression, has_sql_form
+from consentry.dialect.expression_sql import has_sql_form
 from consentry.ir.expressions import (
     Expression,
     UnsupportedError,
     combine_predicates,
+    create_generated,
     get_column_indexes,
     has_exact_equality,
     split_terms,
 )
-from consentry.ir.plan import FilterTerm, Fragment, Plan, format_filtered_sql
+from consentry.ir.plan import Fragment, Plan
 from consentry.ir.predicates import rejects_nulls
 from consentry.ir.relations import Relation, Scan
+from consentry.ir.scans import Distinct, Limit, Output, ScanExpression
 from consentry.planner.analysis.lineage import Demand
 from consentry.planner.analysis.total_expressions import find_partial_operation
-from consentry.planner.fragments import format_at_owner
 from consentry.planner.inference.duplicates import find_observed_expressions, merge_observed
-from consentry.planner.inference.limits import LIMIT_SUM_TEMPLATE, RowLimit, find_row_limits
+from consentry.planner.inference.limits import ROW_COUNT_SUM_TEMPLATE, RowLimit, find_row_limits
 from consentry.planner.inference.ranges import Bound, ignore_failed_bounds, list_bounds
 from consentry.planner.inference.reads import FragmentReads
 from consentry.planner.inference.restrictions import Predicates, merge_restrictions
 from consentry.planner.inference.row_order import find_ordered_relations
 from consentry.planner.inference.time_units import TimeUnit, find_time_units, require_units
 from consentry.planner.rewrites.partial_aggregation import CONTINUOUS_TYPES
+from consentry.planner.scan_terms import (
+    create_inferred_term,
+    create_owner_expression,
+)
 
 _TERM_COUNT_MAX = 16
 _DISTINCT_KEY_COUNT_MAX = 4
@@ -40,31 +44,32 @@ def add_inferred_terms(plan: Plan, reads: FragmentReads, sources: Collection[str
     return replace(plan, fragments=tuple(fragments))
 
 
-def add_deduplicated_sql(
+def add_row_reductions(
     plan: Plan, reads: FragmentReads, outputs: Mapping[Relation, Demand], sources: Collection[str]
 ) -> Plan:
     """`outputs` holds the columns of each query, without those that measure groups."""
     observed, limits = find_observed_expressions(outputs), find_row_limits(list(outputs))
 
     def narrow_fragment(fragment: Fragment) -> Fragment:
-        scans, widest, sql = reads.scans[fragment.name], reads.get_widest_scan(fragment), None
+        scans, widest = reads.scans[fragment.name], reads.get_widest_scan(fragment)
+        reduction: Distinct | Limit | None = None
         with suppress(UnsupportedError):
-            if fragment.aggregates or fragment.group_by:
+            if fragment.spec.is_aggregated:
                 pass
             elif (expressions := merge_observed(observed[scan] for scan in scans)) is not None:
                 expressions += (
                     f for scan in scans for f in scan.filters if f not in widest.filters
                 )
-                sql = _format_distinct(fragment, widest, expressions)
+                reduction = _create_distinct(fragment, widest, expressions)
             elif len(scans) == 1 and widest in limits and fragment.name not in sources:
-                sql = _format_limit(fragment, widest, limits[widest])
-        return replace(fragment, deduplicated_sql=sql)
+                reduction = _create_limit(widest, limits[widest])
+        return replace(fragment, reduction=reduction)
 
     return replace(plan, fragments=tuple(map(narrow_fragment, plan.fragments)))
 
 
 def add_encoding_hints(plan: Plan, reads: FragmentReads) -> Plan:
-    """Set `is_unordered` and `time_units`, by what all reads of each fragment permit."""
+    """Set `is_unordered` and each `time_unit`, by what all reads of each fragment permit."""
     ordered, required_units = find_ordered_relations(reads.roots), find_time_units(reads.roots)
 
     def add_hints(fragment: Fragment) -> Fragment:
@@ -72,13 +77,16 @@ def add_encoding_hints(plan: Plan, reads: FragmentReads) -> Plan:
         for scan in scans:  # The escrow evaluates the filters that the fragment lacks.
             filters = (item for item in scan.filters if item not in widest.filters)
             require_units(required_units[scan], filters)
-        time_units = []
-        for column in () if fragment.aggregates or fragment.group_by else fragment.columns:
-            if column.type == "TIMESTAMP":
-                unit = max(required_units[s][s.names.index(column.name)] for s in scans)
-                time_units += [(column.name, unit.name.lower())] * (unit != TimeUnit.EXACT)
-        is_unordered = ordered.isdisjoint(scans)
-        return replace(fragment, is_unordered=is_unordered, time_units=tuple(time_units))
+
+        def add_time_unit(output: Output) -> Output:
+            if output.expression is not None or output.column.type != "TIMESTAMP":
+                return output
+            unit = max(required_units[s][s.names.index(output.column.name)] for s in scans)
+            return replace(output, time_unit=None if unit == TimeUnit.EXACT else unit.name.lower())
+
+        outputs = tuple(map(add_time_unit, fragment.spec.outputs))
+        spec = replace(fragment.spec, outputs=outputs, is_unordered=ordered.isdisjoint(scans))
+        return replace(fragment, spec=spec)
 
     return replace(plan, fragments=tuple(map(add_hints, plan.fragments)))
 
@@ -87,8 +95,9 @@ def _add_terms(fragment: Fragment, reads: FragmentReads) -> Fragment:
     scan = reads.get_widest_scan(fragment)
     # The rows that a term drops disclose the columns that it reads.
     names = fragment.source_columns
-    if fragment.aggregates or fragment.group_by:
-        names = tuple(name for name in names if format_identifier(name) in fragment.group_by)
+    if fragment.spec.is_aggregated:
+        keys = (output.expression for output in fragment.spec.grouping_keys)
+        names = tuple(key.columns[0] for key in keys if key and key.is_column)
     indexes = {i for i, name in enumerate(scan.names) if name in names or name == "_owner"}
     alternatives = [
         [
@@ -104,24 +113,12 @@ def _add_terms(fragment: Fragment, reads: FragmentReads) -> Fragment:
         for term in split_terms(item)
         if not _is_weak(term)
     ]
-    terms = map(ignore_failed_bounds, _drop_implied_null_tests(merged)[:_TERM_COUNT_MAX])
-    predicates = list(filter(has_sql_form, terms))
-    if not predicates:
-        return fragment
-    condition = " AND ".join(f"({format_at_owner(scan, item)})" for item in predicates)
-    return replace(
-        fragment,
-        sql=format_filtered_sql(fragment.sql, condition),
-        inferred_terms=tuple(
-            FilterTerm(
-                format_at_owner(scan, item, is_readable=True),
-                tuple(n for i, n in enumerate(scan.names) if n in names and i in read_indexes),
-            )
-            for item in predicates
-            for read_indexes in [get_column_indexes(item)]
-        ),
-        pruning_sql=f"{fragment.count_sql} {'AND' if scan.filters else 'WHERE'} {condition}",
+    inferred = (
+        create_inferred_term(scan, item)
+        for item in _drop_implied_null_tests(merged)[:_TERM_COUNT_MAX]
+        if has_sql_form(ignore_failed_bounds(item))
     )
+    return replace(fragment, spec=replace(fragment.spec, terms=(*fragment.spec.terms, *inferred)))
 
 
 def find_evaluable_part(predicate: Expression, indexes: Collection[int]) -> Expression | None:
@@ -181,11 +178,11 @@ def _drop_implied_null_tests(terms: Predicates) -> Predicates:
     ]
 
 
-def _format_on_output(scan: Scan, expression: Expression) -> str:
+def _create_output_expression(scan: Scan, expression: Expression) -> ScanExpression:
     """Return `expression` over the output of a fragment that selects columns."""
     if scan.row_id_index in get_column_indexes(expression):
         raise UnsupportedError("only the escrow numbers rows")
-    return format_at_owner(scan, expression)
+    return create_owner_expression(scan, expression)
 
 
 def _iter_group_keys(expression: Expression) -> Iterator[Expression]:
@@ -201,7 +198,7 @@ def _iter_group_keys(expression: Expression) -> Iterator[Expression]:
         yield from (key for child in expression.children for key in _iter_group_keys(child))
 
 
-def _format_distinct(fragment: Fragment, scan: Scan, observed: Sequence[Expression]) -> str:
+def _create_distinct(fragment: Fragment, scan: Scan, observed: Sequence[Expression]) -> Distinct:
     """One row stands for all that agree on `observed`, such as `amount > 10` of many amounts."""
     keys = list(dict.fromkeys(key for item in observed for key in _iter_group_keys(item)))
     columns = {key.index for key in keys if key.kind == "column"}
@@ -216,26 +213,17 @@ def _format_distinct(fragment: Fragment, scan: Scan, observed: Sequence[Expressi
     if not names <= {*fragment.source_columns, "_owner"}:
         raise UnsupportedError("a key reads a column that the fragment does not have")
     grouped_names = {scan.names[index] for index in columns}
-    items = (
-        name if column.name in grouped_names else f"min(released.{name}) AS {name}"
-        for column in fragment.columns
-        for name in [format_identifier(column.name)]
+    table_keys = (key for key in keys if max(get_column_indexes(key)) < len(scan.table.columns))
+    return Distinct(
+        tuple(_create_output_expression(scan, key) for key in table_keys),
+        tuple(column.name for column in fragment.columns if column.name not in grouped_names),
     )
-    key_list = ", ".join(
-        _format_on_output(scan, key)
-        for key in keys
-        if max(get_column_indexes(key)) < len(scan.table.columns)
-    )
-    suffix = f"GROUP BY {key_list}" if key_list else "HAVING count(*) > 0"
-    return f"SELECT {', '.join(items)} FROM ({fragment.sql}) released {suffix}"
 
 
-def _format_limit(fragment: Fragment, scan: Scan, limit: RowLimit) -> str:
-    keys = [key for key in limit.sort_keys if get_column_indexes(key)]
-    # Ties are broken by every column, so that each scan of the same rows keeps the same ones.
-    order = [_format_on_output(scan, key) for key in keys]
-    order += (format_identifier(column.name) for column in fragment.columns if keys)
-    template = LIMIT_SUM_TEMPLATE if len(limit.counts) > 1 else "LIMIT CAST({} AS BIGINT)"
-    limit_clause = template.format(*(format_expression(count, str) for count in limit.counts))
-    order_clause = f"ORDER BY {', '.join(order)} " if order else ""
-    return f"SELECT * FROM ({fragment.sql}) released {order_clause}{limit_clause}"
+def _create_limit(scan: Scan, limit: RowLimit) -> Limit:
+    template = ROW_COUNT_SUM_TEMPLATE if len(limit.counts) > 1 else "CAST({} AS BIGINT)"
+    keys = (key for key in limit.sort_keys if get_column_indexes(key))
+    return Limit(
+        create_owner_expression(scan, create_generated("BIGINT", template, *limit.counts)),
+        tuple(_create_output_expression(scan, key) for key in keys),
+    )

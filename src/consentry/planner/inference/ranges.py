@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from consentry.dialect.expression_sql import has_sql_form
 from consentry.ir.expressions import (
     Expression,
+    combine_predicates,
     create_generated,
     get_column_indexes,
     has_exact_equality,
@@ -80,11 +81,28 @@ def ignore_failed_bounds(predicate: Expression) -> Expression:
         template = f" {predicate.name} ".join(["{}"] * len(predicate.children))
         terms = map(ignore_failed_bounds, predicate.children)
         return create_generated("BOOLEAN", f"({template})", *terms)
-    if is_comparison(predicate, (">=", "<=")) and predicate.children[1].name == "TRY":
-        operand, constant = predicate.children[0], _generate(predicate.children[1].children[0])
+    if (constant := _find_computed_bound(predicate)) is not None:
         template = f"({{}} {predicate.name} TRY({{}}) OR TRY({{}}) IS NULL)"
-        return create_generated("BOOLEAN", template, operand, constant, constant)
+        return create_generated("BOOLEAN", template, predicate.children[0], constant, constant)
     return predicate
+
+
+def expand_failed_bounds(predicate: Expression) -> Expression:
+    """Like `ignore_failed_bounds`, but with operators, which have no verified SQL form."""
+    if predicate.kind == "operator" and predicate.name in ("AND", "OR"):
+        return combine_predicates(predicate.name, map(expand_failed_bounds, predicate.children))
+    if (constant := _find_computed_bound(predicate)) is None:
+        return predicate
+    operands = predicate.children[0], create_generated(constant.type, "TRY({})", constant)
+    comparison = Expression("function", "BOOLEAN", predicate.name, operands)
+    has_failed = create_generated("BOOLEAN", "TRY({}) IS NULL", constant)
+    return combine_predicates("OR", (comparison, has_failed))
+
+
+def _find_computed_bound(predicate: Expression) -> Expression | None:
+    if is_comparison(predicate, (">=", "<=")) and predicate.children[1].name == "TRY":
+        return _generate(predicate.children[1].children[0])
+    return None
 
 
 def _generate(constant: Expression) -> Expression:

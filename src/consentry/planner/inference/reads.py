@@ -8,17 +8,23 @@ from consentry.dialect.expression_sql import format_expression, has_sql_form
 from consentry.ir.expressions import (
     INTEGER_TYPES,
     Expression,
+    create_column,
     create_generated,
     get_column_indexes,
     is_comparison,
 )
-from consentry.ir.plan import JOIN_KEYS_RELATION, Column, Fragment, Plan
+from consentry.ir.plan import Column, Fragment, Plan
 from consentry.ir.relations import Relation, Scan
+from consentry.ir.scans import OUTPUT_RELATION, KeyMatch, ScanExpression
 from consentry.planner.analysis.total_expressions import can_reveal_by_failure
-from consentry.planner.fragments import format_at_owner, format_stored_column
+from consentry.planner.fragments import format_stored_column
 from consentry.planner.inference.memberships import KeySource, is_membership, is_owner_column
 from consentry.planner.inference.restrictions import Restrictions
-from consentry.planner.rewrites.partial_aggregation import find_key_column
+from consentry.planner.scan_terms import (
+    create_owner_expression,
+    describe_expression,
+    format_at_owner,
+)
 
 _KEY_TYPES = (*INTEGER_TYPES[:-2], "VARCHAR", "BLOB", "UUID", "DATE")
 _EQUALITY_WEIGHT = 3  # Of a filter that names values, against 1 for any other
@@ -43,31 +49,28 @@ class Key(NamedTuple):
         return [self.scan.table.columns[i] for i in sorted(get_column_indexes(self.expression))]
 
     def format_on_output(self, *, may_fail: bool = False) -> str:
-        """Return SQL over a relation that has the fragment's name and columns.
+        """Return SQL over the escrow's relation of the fragment."""
+        return self.create_output_expression(self.fragment.name, may_fail=may_fail).sql
+
+    def create_output_expression(
+        self, relation_name: str = OUTPUT_RELATION, *, may_fail: bool = False
+    ) -> ScanExpression:
+        """Return the key over a relation that has the fragment's columns.
 
         Keys that narrow a release need `may_fail`, so that a failure releases the whole target.
         A join with an empty target would never evaluate the key, and so would hide the error.
         """
-        name = self.fragment.name
-        readable = format_at_owner(self.scan, self.expression, is_readable=True)
-        if (column := find_key_column(self.fragment, readable)) is not None:
-            return format_stored_column(column, name)
-        return format_expression(
-            self.expression if may_fail else guard_key(self.expression),
-            lambda index: format_stored_column(self.scan.table.columns[index], name),
-        )
+        columns = self.scan.table.columns
+        key = self.expression if may_fail else guard_key(self.expression)
+        if (column := _find_grouping_column(self)) is not None:
+            columns, key = (column,), create_column(0, column.type)
+        sql = format_expression(key, lambda i: format_stored_column(columns[i], relation_name))
+        return describe_expression(key, sql, columns)
 
-    def format_condition(self) -> str:
-        """Return the predicate with which an owner keeps the rows of the given join keys.
-
-        A row whose key fails is kept too, so that the job decides the outcome.
-        """
-        key = format_at_owner(self.scan, guard_key(self.expression))
-        condition = f"({key}) IN (SELECT {JOIN_KEYS_RELATION}.key FROM {JOIN_KEYS_RELATION})"
-        if not can_reveal_by_failure(self.expression):
-            return condition
-        unguarded_key = format_at_owner(self.scan, self.expression)
-        return f"({condition} OR TRY(({unguarded_key}) IS NULL) IS NULL)"
+    def create_match(self, key_type: str) -> KeyMatch:
+        """Return the condition with which an owner keeps the rows of keys of `key_type`."""
+        key = create_owner_expression(self.scan, self.expression)
+        return KeyMatch(key, key_type, can_reveal_by_failure(self.expression))
 
 
 class Match(NamedTuple):
@@ -110,10 +113,8 @@ class FragmentReads:
         is_released = bool(names) and names <= set(fragment.source_columns)
         if not (has_key_type and is_released and has_sql_form(expression)):
             return None
-        text = format_at_owner(scan, expression, is_readable=True)
-        if (fragment.aggregates or fragment.group_by) and text not in fragment.group_by:
-            return None
-        return Key(fragment, self.get_widest_scan(fragment), expression)
+        key = Key(fragment, self.get_widest_scan(fragment), expression)
+        return None if fragment.spec.is_aggregated and not _find_grouping_column(key) else key
 
     def iter_memberships(self, scan: Scan) -> Iterator[tuple[Key, KeySource, bool]]:
         """Yield each key of `scan` that must occur in a source, and whether at the same owner."""
@@ -141,6 +142,13 @@ class FragmentReads:
                 owner = source.fragment.owner
                 has_one_owner = owner is not None and owner == target.fragment.owner
                 yield Match(source, target, is_local or has_one_owner)
+
+
+def _find_grouping_column(key: Key) -> Column | None:
+    """Return the column in which a fragment of partial aggregates has `key`."""
+    expression = create_owner_expression(key.scan, key.expression)
+    outputs = key.fragment.spec.grouping_keys
+    return next((item.column for item in outputs if item.expression == expression), None)
 
 
 def guard_key(key: Expression) -> Expression:

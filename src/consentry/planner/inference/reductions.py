@@ -10,9 +10,9 @@ from consentry.planner.analysis.lineage import demand_columns
 from consentry.planner.inference.key_flows import add_key_flows, choose_routes, list_routes
 from consentry.planner.inference.local_joins import add_local_joins
 from consentry.planner.inference.narrowing import (
-    add_deduplicated_sql,
     add_encoding_hints,
     add_inferred_terms,
+    add_row_reductions,
 )
 from consentry.planner.inference.reads import FragmentReads, names_values
 from consentry.planner.inference.segment_filters import add_segment_filters
@@ -39,7 +39,7 @@ def reduce_fragments(
     is_measured = bool(request.saved_steps) or request.group_guard is not None
     if not is_measured:
         demands = {root: demand_columns(range(count)) for root, count in outputs.items()}
-        plan = add_deduplicated_sql(plan, reads, demands, sources)
+        plan = add_row_reductions(plan, reads, demands, sources)
     plan = add_encoding_hints(plan, reads)
     if routes:
         return add_key_flows(plan, routes, format_scan)

@@ -25,6 +25,6 @@ def add_segment_filters(plan: Plan, reads: FragmentReads) -> Plan:
         and target.expression.type in _KEY_TYPES
         and not can_fail(source.expression)  # A join with an empty target would hide the error.
         and len(target.fragment.columns) > 1
-        and not (target.fragment.aggregates or target.fragment.group_by)
+        and not target.fragment.spec.is_aggregated
     )
     return replace(plan, segment_filters=tuple(dict.fromkeys(filters)))

@@ -52,7 +52,7 @@ def iter_traces(
     reads: FragmentReads, fragment: Fragment, is_shared: Callable[[Key], bool]
 ) -> Iterator[Trace]:
     """`is_shared` says whether a source's values may be sent."""
-    if fragment.aggregates or fragment.group_by:
+    if fragment.spec.is_aggregated:
         return
     scans = reads.scans[fragment.name]
     for target in dict.fromkeys(key for s in scans for key, _, _ in reads.iter_memberships(s)):
@@ -84,7 +84,7 @@ class _Tracer:
             return None
         frontier = SetOperation(tuple(item.keys for item in self._frontiers), "UNION ALL")
         read_fragments = (self._reads.fragments[scan] for scan in list_scans(frontier))
-        if any(f.aggregates or f.group_by for f in read_fragments):
+        if any(f.spec.is_aggregated for f in read_fragments):
             return None
         sources = tuple(dict.fromkeys(key for item in self._frontiers for key in item.sources))
         start = combine_predicates("OR", self._starts) if self._starts else None

@@ -4,8 +4,6 @@ from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
 from consentry.dialect.expression_sql import has_sql_form
 from consentry.ir.expressions import (
     Expression,
@@ -29,6 +27,7 @@ from consentry.ir.relations import (
     list_relations,
     list_scans,
 )
+from consentry.ir.scans import Output
 from consentry.planner.analysis.decomposition import (
     DISTINCT_COUNT_TEMPLATE,
     ROW_COUNT,
@@ -38,7 +37,8 @@ from consentry.planner.analysis.decomposition import (
     split_exactly,
 )
 from consentry.planner.analysis.lineage import Demand
-from consentry.planner.fragments import create_fragment, format_at_owner, get_fragment_name
+from consentry.planner.fragments import create_fragment, get_fragment_name
+from consentry.planner.scan_terms import create_owner_expression, format_at_owner
 
 # Without statistics, a continuous key or many keys suggest almost one group per row. See
 # journal/static-inference.md for the measurement.
@@ -88,14 +88,6 @@ def find_partial_aggregations(
     return results
 
 
-def find_key_column(fragment: Fragment, key_text: str) -> Column | None:
-    """Return the column in which a fragment of partial aggregates has one of its `group_by`."""
-    if not fragment.group_by:  # A fragment of rows has the table's own column names.
-        return None
-    columns = (column for column in fragment.columns if column.name.startswith("_key_"))
-    return dict(zip(fragment.group_by, columns, strict=True)).get(key_text)
-
-
 class _Splitter:
     """Raises `UnsupportedError` unless `aggregate` can and should be split."""
 
@@ -142,27 +134,22 @@ class _Splitter:
 
     def split(self, name: str) -> PartialAggregation:
         scan = self.scan
-        columns = [Column(f"_{self._get_role(e)}_{i}", e.type) for i, e in enumerate(self._stored)]
-        outputs = [
-            (c, format_at_owner(scan, e)) for c, e in zip(columns, self._stored, strict=True)
-        ]
-        positions = ", ".join(str(self._stored[key] + 1) for key in self._keys)
-        # An owner without rows must not contribute a group.
-        suffix = f" GROUP BY {positions}" if positions else " HAVING count(*) > 0"
-        fragment = replace(
-            create_fragment(name, scan, outputs, get_column_indexes(*self._stored), suffix),
-            aggregates=tuple(
-                format_at_owner(scan, _strip_cast(e), is_readable=True) for e in self._partials
-            ),
-            group_by=tuple(format_at_owner(scan, key, is_readable=True) for key in self._keys),
-        )
-        stored = Stored((), name, (*columns, OWNER_COLUMN))
+        outputs = [self._create_output(item, index) for item, index in self._stored.items()]
+        fragment = create_fragment(name, scan, outputs, get_column_indexes(*self._stored))
+        stored = Stored((), name, (*fragment.columns, OWNER_COLUMN))
         source = Project((stored,), (stored.columns[-1], *stored.columns[:-1]))
         merge = Aggregate((source,), self._merged_keys, self._merged_calls)
         return PartialAggregation(scan, fragment, merge, self._group_size)
 
-    def _get_role(self, expression: Expression) -> str:
-        return "key" if expression in self._keys else "aggregate"
+    def _create_output(self, expression: Expression, index: int) -> Output:
+        is_key = expression in self._keys
+        readable = expression if is_key else _strip_cast(expression)
+        return Output(
+            Column(f"_{'key' if is_key else 'aggregate'}_{index}", expression.type),
+            create_owner_expression(self.scan, expression),
+            format_at_owner(self.scan, readable, is_readable=True),
+            is_aggregate=not is_key,
+        )
 
     def _store(self, expression: Expression, role: dict[Expression, None]) -> Expression:
         if not has_sql_form(expression):

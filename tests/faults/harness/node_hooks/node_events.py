@@ -87,7 +87,7 @@ def _report_cell_grants(log_event):
             "cell_grant",
             sender=str(resources.environment.node),
             attempt_id=attempt.attempt_id,
-            table=release.scan.fragment.table,
+            table=release.scan.spec.table,
             retained_until=release.note.retained_until,
             cell_sets=sorted({(cells.contract_id, cells.expires_at) for cells in sets}),
         )

@@ -2,6 +2,7 @@
 
 from consentry.wire.consent import Scope
 from tests.support.simulator.alliance.consents import RETAINED_PURPOSE, RETENTION_SECONDS
+from tests.support.simulator.alliance.planner import LOCAL_MATCH
 
 
 class CellChecker:
@@ -19,13 +20,13 @@ class CellChecker:
             world.checker.contracts[attempt.contract_id],
             world.checker.consents[owner],
         )
-        flow = f"cells of {owner}.{scan.fragment.table} for {attempt.run_id}"
+        flow = f"cells of {owner}.{scan.spec.table} for {attempt.run_id}"
         policies = consents.list_possible_policies(stream.start_step)
         is_allowed = contract.purpose == RETAINED_PURPOSE and any(
             attempt.escrow in terms.retaining_escrows for terms in policies
         )
         world.require(is_allowed, "retention", f"{flow} are outside the owner's policy")
-        has_foreign_keys = scan.key_filter is not None and "matched" not in scan.fragment.sql
+        has_foreign_keys = scan.join_keys is not None and scan.spec.key_match != LOCAL_MATCH
         world.require(not has_foreign_keys, "retention", f"{flow} depend on join keys")
         is_allowed = contract.retain_inputs or not answer.new_sets
         world.require(is_allowed, "retention", f"{flow} are retained against the contract")
@@ -34,7 +35,7 @@ class CellChecker:
                 item.nonce, (attempt.escrow, world.loop.step_count, world.loop.now)
             )
         for item in sets:
-            self._check_term(stream, consents, scan.fragment.table, item, flow)
+            self._check_term(stream, consents, scan.spec.table, item, flow)
         for item in answer.reused.values():
             self._check_origin(stream, consents, item, flow)
         if not stream.has_released:

@@ -31,7 +31,7 @@ def select_cells(scan, attempt, slices, random):
             (name,),
             True,
             "",
-            scan.fragment.columns,
+            scan.spec.columns,
         )
         for part_id in part_ids
         if part_id not in indexes

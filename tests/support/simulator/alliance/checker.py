@@ -16,7 +16,7 @@ from consentry.wire.contract import Contract
 from consentry.wire.records import ScopeRecord
 from tests.support.simulator.alliance.consents import NEVER, MemberConsents
 from tests.support.simulator.alliance.data import Derived, get_result_id, is_exact_cover
-from tests.support.simulator.alliance.planner import create_plan, list_releasable_fragments
+from tests.support.simulator.alliance.planner import create_plan, list_releasable_specs
 
 
 def _includes(recipients, name):
@@ -101,20 +101,20 @@ class Checker:
         self._check_unpurged(sent, self._loop.step_count, flow)
         if stream.has_released:
             return
-        releasable = list_releasable_fragments(create_plan(contract.computation))
+        releasable = list_releasable_specs(create_plan(contract.computation))
         approved = [(item.table, item.source_columns) for item in contract.flows.fragments]
         is_covered = (
             owner in contract.owners
             and all(
-                fragment in releasable and (fragment.table, fragment.source_columns) in approved
-                for fragment, _ in stream.inputs
+                spec in releasable and (spec.table, spec.source_columns) in approved
+                for spec, _ in stream.inputs
             )
             and peer.member in contract.escrows
         )
         self._require(is_covered, "P1", f"{flow} is not a flow of the contract")
         pins = self._pins.get((contract_id, attempt.run_id, owner), {})
-        for fragment, slices in stream.inputs:
-            is_pinned = all(item.snapshot_id == pins.get(fragment.table) for item in slices)
+        for spec, slices in stream.inputs:
+            is_pinned = all(item.snapshot_id == pins.get(spec.table) for item in slices)
             self._require(is_pinned, "P1", f"{flow}: {pins} was approved")
         self._require(attempt.kind == "execution", "P5", f"{flow} under a delivery permit")
         start_step = self._check_permits(attempt, peer, flow)

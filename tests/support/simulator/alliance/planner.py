@@ -16,8 +16,8 @@ from consentry.ir.plan import (
     Query,
     ReusedStep,
     Step,
-    format_filtered_sql,
 )
+from consentry.ir.scans import KeyMatch, KeyRange, KeySet, Output, ScanExpression, ScanSpec
 from consentry.ir.stages import (
     FragmentKeys,
     FragmentLayout,
@@ -28,24 +28,21 @@ from consentry.ir.stages import (
 )
 
 COLUMNS = (Column("account_id", "BIGINT"),)
-_SQL, _COUNT_SQL = "SELECT account_id FROM source", "SELECT count(*) FROM source"
+_KEY = ScanExpression("key", "BIGINT", ("account_id",), is_column=True)
+_SPEC = ScanSpec("accounts", (Output(COLUMNS[0]),), ("account_id",))
 _KEY_FLOW = KeyFlow(
-    "_fragment_1",
-    COLUMNS[0],
-    "_fragment_0",
-    "account_id",
-    "FROM keys",
-    format_filtered_sql(_SQL, "keyed"),
+    "_fragment_1", COLUMNS[0], "_fragment_0", "account_id", "FROM keys", KeyMatch(_KEY, "BIGINT")
 )
-_PROOF = Fragment("_fragment_1_keys", None, "accounts", "FROM proof", COLUMNS, ("account_id",))
+_PROOF = Fragment("_fragment_1_keys", None, replace(_SPEC, reduction=KeyRange(_KEY)))
+LOCAL_MATCH = KeyMatch(replace(_KEY, sql="own_key"), "BIGINT")
 _LOCAL_JOIN = LocalJoin(
     "_fragment_0",
-    COLUMNS[0],
+    "account_id",
     "_fragment_1",
     "account_id",
-    "",
-    "matched",
-    KeyCheck(_PROOF, "", True),
+    KeySet(_KEY),
+    LOCAL_MATCH,
+    KeyCheck(_PROOF, ""),
 )
 LOCAL_JOIN_ROW_COUNT = 11  # A query of both tables with this limit has a local join
 _LOCAL_JOINS = {str(LOCAL_JOIN_ROW_COUNT): (_LOCAL_JOIN,)}
@@ -70,7 +67,7 @@ def create_plan(request):
     tables = tuple(find_tables(request.queries))
     return Plan(
         tuple(
-            Fragment(f"_fragment_{index}", None, table, _SQL, COLUMNS, ("account_id",), _COUNT_SQL)
+            Fragment(f"_fragment_{index}", None, replace(_SPEC, table=table))
             for index, (_, table) in enumerate(tables)
         ),
         tuple(Query(name, sql, COLUMNS) for name, sql in request.queries),
@@ -82,7 +79,7 @@ def create_plan(request):
 
 
 def find_hash_keys(request):
-    return tuple(FragmentKeys(item.name, ("key",), ()) for item in create_plan(request).fragments)
+    return tuple(FragmentKeys(item.name, (_KEY,), ()) for item in create_plan(request).fragments)
 
 
 @cache
@@ -130,15 +127,13 @@ def _create_reuse_stages(request, engine_version):
     )
 
 
-def list_releasable_fragments(plan):
-    """Return the plan's fragments, and the narrowed form of each target of keys."""
-    reduced = [
-        replace(plan.get_fragment(f.target_fragment), sql=f.reduced_sql) for f in plan.key_flows
-    ]
-    for join in plan.local_joins:
-        target = plan.get_fragment(join.target_fragment)
-        reduced.append(replace(target, sql=format_filtered_sql(target.sql, join.condition_sql)))
-    return [*plan.fragments, *plan.proofs, *reduced]
+def list_releasable_specs(plan):
+    """Return the plan's scans, and the narrowed form of each target of keys."""
+    narrowed = (
+        replace(plan.get_fragment(item.target_fragment).spec, key_match=item.key_match)
+        for item in (*plan.key_flows, *plan.local_joins)
+    )
+    return [*(fragment.spec for fragment in (*plan.fragments, *plan.proofs)), *narrowed]
 
 
 def create_reuse_plan(request):

@@ -11,6 +11,7 @@ from consentry.model.errors import ConflictError, ConsentryError, UnavailableErr
 from consentry.wire.records import PermitSet
 from tests.support.simulator.alliance.cells import select_cells
 from tests.support.simulator.alliance.data import Rows, Slice, select_bucket
+from tests.support.simulator.alliance.planner import LOCAL_MATCH
 from tests.support.simulator.loop import NO_PROCESS
 from tests.support.simulator.network import BROKEN_CONNECTION_SECONDS
 
@@ -18,7 +19,7 @@ _RETRANSMISSION_SECONDS = 0.5
 
 
 def list_slices(scan):
-    is_matched = "matched" in scan.fragment.sql
+    is_matched = scan.spec.key_match == LOCAL_MATCH
     return [replace(Slice.parse(part.path), is_matched=is_matched) for part in scan.parts]
 
 
@@ -94,7 +95,7 @@ class Stream:
         return await preparation  # A simulated one always ends soon.
 
     async def send(self, scans):
-        self.inputs = [(scan.fragment, list_slices(scan)) for scan in scans]
+        self.inputs = [(scan.spec, list_slices(scan)) for scan in scans]
         self._cell_answers = {
             index: (scan, select_cells(scan, self.attempt, list_slices(scan), self.world.random))
             for index, scan in enumerate(scans)
@@ -106,7 +107,7 @@ class Stream:
         bucket_hash = scan.bucket_hash
         check_engine_version(self.sender, bucket_hash.engine_version)
         self.inputs = [
-            (scan.fragment, select_bucket(list_slices(scan), bucket_hash.sql, bucket, count))
+            (scan.spec, select_bucket(list_slices(scan), bucket_hash.sql, bucket, count))
             for bucket in buckets
             for count in [bucket_hash.bucket_count]
         ]
