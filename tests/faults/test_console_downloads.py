@@ -71,7 +71,9 @@ def test_load_sends_the_requests_of_the_browser(users, open_result, monkeypatch)
 
     monkeypatch.setattr(Downloader, "request", record_request)
     assert users.download_in_console(proposal, 0)["outcome"] == "ok"
-    assert load_requests == [item for item in browser_requests if item[1].startswith("/v1/")]
+    assert load_requests == [
+        item for item in browser_requests if re.match("/v1/(?!leases/)", item[1])
+    ]
 
 
 @pytest.mark.parametrize(

@@ -4,6 +4,7 @@ import pytest
 
 from consentry import RevocationPendingError
 from consentry.model.errors import ConflictError
+from consentry.protocol.leases import LEASE_WAIT_SECONDS
 from tests.faults.checker.history import History
 from tests.faults.checker.operations import check_operations
 from tests.faults.harness import restores
@@ -68,7 +69,8 @@ def test_restored_bank_acknowledges_a_revocation_only_after_the_escrow(testbed, 
     with testbed.pause_nodes([silent_node]):
         restores.restore_backups(testbed, restores.take_snapshot(testbed, ESCROW))
         with pytest.raises(RevocationPendingError, match="before the restore") as error:
-            officer.revoke(table="payments", timeout_seconds=2)
+            # The restored nodes first wait for the leases of their earlier boots.
+            officer.revoke(table="payments", timeout_seconds=LEASE_WAIT_SECONDS + 2)
         assert (error.value.recorded, error.value.waiting_for) == (True, (silent_node,))
     assert officer.revoke(table="payments").state == "acknowledged"
 

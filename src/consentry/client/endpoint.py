@@ -25,6 +25,7 @@ PROBE_TIMEOUT_SECONDS = 5.0
 SILENCE_ROUND_TRIPS = 4
 SILENCE_SECONDS_MIN = 0.1
 SILENCE_SECONDS_MAX = 1.0
+_PROXY_STATUSES = (502, 503, 504)  # A proxy's connection to the node has failed.
 _TIMER_RESOLUTION_SECONDS = 0.01
 _IMPAIRMENT_SECONDS = 10.0  # How long a failed probe says something about the member's load
 
@@ -112,7 +113,8 @@ class Endpoint:
         try:
             info = msgspec.json.decode(data, type=ErrorResponse).error
         except msgspec.DecodeError:
-            raise NodeFaultError(f"{self.url} returned HTTP status {response.status}") from None
+            error_type = UnavailableError if response.status in _PROXY_STATUSES else NodeFaultError
+            raise error_type(f"{self.url} returned HTTP status {response.status}") from None
         if response.status == 500:
             raise NodeFaultError(f"{self.url}: {info.message}")
         error = ConsentryError.from_info(info)

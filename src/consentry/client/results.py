@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 import aiohttp
 
 from consentry.client.endpoint import Endpoint, Query
+from consentry.client.leases import Lease, read_clock
 from consentry.client.session import Deadline, Session, quote, restart_timeout
 from consentry.client.worker_threads import run_in_thread
 from consentry.model.errors import ConsentryError, RunPendingError
@@ -28,6 +29,7 @@ class _Download:
         self._path = f"/v1/runs/{quote(run_id)}/result"
         self._fetch_id: str | None = None  # Set while the node may hold an open fetch
         self._response: aiohttp.ClientResponse | None = None
+        self._lease: Lease | None = None
         self._offset = 0
 
     @property
@@ -36,7 +38,7 @@ class _Download:
 
     async def read(self, offset: int, deadline: Deadline, on_skip: Callable[[], None]) -> bytes:
         """Return bytes from `offset` on, or none at the end of a complete response."""
-        while self._response is None:
+        while self._response is None or self._lease is None:
             await self._open(deadline)
         # Every delivery of a run repeats the same stored bytes.
         while True:
@@ -45,24 +47,34 @@ class _Download:
             start = offset - self._offset
             self._offset += len(chunk)
             if self._offset > offset or not chunk:
+                await self._lease.wait_until_valid()
                 return chunk[start:]
             on_skip()
 
     async def _open(self, deadline: Deadline) -> None:
         self._fetch_id = secrets.token_hex(16)
-        query: Query = {"fetch_id": self._fetch_id, "wait_seconds": deadline.get_wait_seconds()}
+        query: Query = {
+            "fetch_id": self._fetch_id,
+            "wait_seconds": deadline.get_wait_seconds(),
+            "lease": "true",
+        }
+        requested_at = read_clock()
         try:
             self._response = await self.endpoint.open_response("GET", self._path, query=query)
         except RunPendingError:
             self._fetch_id = None
             if deadline.is_expired:
                 raise
+        else:
+            self._lease = Lease(self.endpoint, self._response.headers, requested_at, self.close)
 
     def close(self) -> None:
-        """Drop an unfinished connection, then tell any node that nothing more can arrive.
+        """Drop an unfinished connection, then tell any node that nothing more is accepted.
 
         That receipt closes the delivery's permits even if the delivering node is paused.
         """
+        if self._lease is not None:
+            self._lease.close()
         if self._response is not None:
             self._response.close()
         if self._fetch_id is not None:

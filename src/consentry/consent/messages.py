@@ -272,6 +272,8 @@ class StopAttempts(Request[tuple[str, ...]], frozen=True):
     lane: ClassVar[Lane] = Lane.URGENT
     attempt_ids: _AttemptIds
     is_probe: bool = False  # Leave a live attempt running
+    # Of the delivery attempts. The lease of a client can outlast the boot that granted it.
+    boot_ids: Annotated[tuple[str, ...], Meta(max_length=ATTEMPT_COUNT_MAX)] = ()
 
 
 class ProbeHolder(Request[tuple[str, ...]], frozen=True):

@@ -69,6 +69,7 @@ class ResultSender:
             sender=resources.environment.node,
             destination=peer.node,
             recipient=attempt.recipient,
+            proxy=attempt.proxy,
         )
         preparation = resources.tasks.start(self._prepare_chunk(result, request.chunk_index))
         stream.key = await self._releases.open_release(

@@ -5,6 +5,7 @@ import json
 import os
 import tomllib
 from collections.abc import Mapping
+from ipaddress import ip_address, ip_network
 from pathlib import Path
 
 import msgspec
@@ -96,6 +97,20 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     listen: ListenAddresses
     limits: NodeLimits = field(default_factory=NodeLimits)
     oidc: OidcConfig | None = None
+    trusted_proxies: tuple[str, ...] = ()  # IP addresses or networks
+
+    def __post_init__(self) -> None:
+        for entry in self.trusted_proxies:
+            try:
+                ip_network(entry)
+            except ValueError as error:
+                raise InvalidRequestError(
+                    "trusted_proxies must list IP addresses or networks, such as "
+                    f'"10.0.0.5" or "10.0.0.0/28": {error}'
+                ) from None
+
+    def is_trusted_proxy(self, address: str) -> bool:
+        return any(ip_address(address) in ip_network(entry) for entry in self.trusted_proxies)
 
     @property
     def node(self) -> NodeId:

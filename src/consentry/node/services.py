@@ -41,6 +41,7 @@ from consentry.runs.coordination import Coordinator
 from consentry.runs.delivery import Deliveries
 from consentry.runs.drafting import Drafter
 from consentry.runs.gateway import Gateway
+from consentry.runs.leases import Leases
 from consentry.runs.routing import Router
 from consentry.runtime.environment import Environment
 from consentry.tables.interface import BlobStore, Tables
@@ -105,6 +106,7 @@ class Services:
         )
         self.gateway = Gateway(resources, contracts, catalogs, drafter, coordinator)
         self.deliveries = Deliveries(resources, attempts, coordinator)
+        self.leases = Leases(resources)
         self._start_functions: list[Callable[[], None]] = [
             resources.hold.start,
             resources.confirmed_time.start,
@@ -143,6 +145,7 @@ class Services:
             self.erasures.start,
             self.revocations.start,
             self.deliveries.start,
+            self.leases.start,
         ]
 
     def start(self) -> None:

@@ -1,6 +1,7 @@
 """The gateway's side of a fetch: fresh permits, then a relay that keeps no copy."""
 
 import asyncio
+import math
 import re
 from collections import Counter
 from collections.abc import Awaitable, Callable
@@ -24,6 +25,7 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import NodeId, User
+from consentry.protocol.leases import LEASE_SECONDS, LEASE_WAIT_SECONDS, compute_lease_seconds
 from consentry.runs.coordination import Coordinator, RunReport, create_not_recipient_error
 from consentry.runs.refusals import check_contract_end, record_refusal
 from consentry.runtime.tasks import Backoff, gather_or_cancel, wait_for_first
@@ -39,6 +41,8 @@ _ATTEMPTS_PER_CHUNK = 4
 _COMMIT_TIMEOUT_SECONDS = 5.0
 _CHUNK_TIMEOUT_SECONDS = 60.0
 _TOKEN_CHECK_SECONDS = 0.25
+_RENEWAL_INTERVAL_SECONDS = LEASE_SECONDS / 3
+_RENEWAL_TIMEOUT_SECONDS = 10.0  # Closes a fetch whose bytes have all left the gateway
 
 
 def _get_receipt_key(recipient: str, fetch_id: str) -> str:
@@ -64,7 +68,7 @@ class _Delivery:
 
 
 class Fetch:
-    """One client connection. Each of its attempts stays open until that connection has ended."""
+    """One client connection. Each of its attempts stays open until it and its lease have ended."""
 
     def __init__(
         self,
@@ -74,8 +78,9 @@ class Fetch:
         result: ResultReference,
         recipient: str,
         fetch_id: str,
+        proxy: str | None,
         reset_client: Callable[[], None],
-        on_close: Callable[[], object],
+        on_end: Callable[[], object],
         wait_for_commit: Callable[[], Awaitable[None]],
         unavailable_members: set[str],
         reset_counts: Counter[NodeId],
@@ -90,13 +95,17 @@ class Fetch:
         self._recipient = recipient
         self._fetch_id = fetch_id
         self._reset_client = reset_client
-        self._on_close = on_close
+        self._proxy = proxy
+        self._on_end = on_end
         self._deliveries: list[_Delivery] = []
         self._buffered: ResultChunk | None = None
         self._chunk_index = 0
-        self._has_relayed = False
+        self._may_have_unsent_bytes = False
         self._has_relayed_all = False
         self._closed = asyncio.Event()
+        self._loop = asyncio.get_running_loop()
+        self._lease_granted_at = -math.inf
+        self._lease_timer: asyncio.TimerHandle | None = None
 
     @property
     def is_closed(self) -> bool:
@@ -117,7 +126,7 @@ class Fetch:
         chunk, self._buffered = self._buffered, None
         assert chunk is not None
         self._chunk_index += 1
-        self._has_relayed = True
+        self._may_have_unsent_bytes = True
         self._has_relayed_all = chunk.is_last
         return chunk.data
 
@@ -136,27 +145,65 @@ class Fetch:
 
         self._resources.tasks.start(watch_token())
 
+    def grant_lease(self, received_at: float) -> float:
+        """Return the duration of the lease for a request that has arrived by `received_at`."""
+        self._check_open()
+        self._lease_granted_at = self._loop.time()
+        return compute_lease_seconds(received_at, self._lease_granted_at)
+
+    async def wait_for_renewal_time(self) -> None:
+        """Return early if the fetch closes, so that its client can send the receipt at once."""
+        with suppress(TimeoutError):
+            async with asyncio.timeout_at(self._lease_granted_at + _RENEWAL_INTERVAL_SECONDS):
+                await self._closed.wait()
+
     def accept_receipt(self) -> None:
-        """End the fetch, because the client has read everything or has closed the connection."""
-        if self._has_relayed_all:
+        """End the fetch and its lease, because the client accepts no more bytes."""
+        self._lease_granted_at = -math.inf
+        if self.is_closed:
+            self._end_after_lease()
+        elif self._has_relayed_all:
             self.close()
         else:
             self.abort()
 
+    def end_response(self) -> None:
+        """Note that this machine holds no written byte any more."""
+        self._may_have_unsent_bytes = False
+        # A proxy may hold the rest of the result, for which the client still renews its lease.
+        deadline = self._lease_granted_at + _RENEWAL_TIMEOUT_SECONDS
+        if self._has_relayed_all and not self.is_closed and self._loop.time() < deadline:
+            self._set_lease_timer(self._loop.call_at(deadline, self.end_response))
+        else:
+            self.close()
+
     def abort(self) -> None:
-        if self._has_relayed and not self._closed.is_set():
+        if self._may_have_unsent_bytes and not self._closed.is_set():
             self._reset_client()
         self.close()
 
     def close(self) -> None:
-        """End the fetch. Nothing written so far can still reach the client."""
-        if self._closed.is_set():
+        """Relay no more chunks and grant no more leases. No written byte may still be unsent."""
+        if not self._closed.is_set():
+            self._closed.set()
+            self._buffered = None
+            self._end_after_lease()
+
+    def _end_after_lease(self) -> None:
+        """P2: until its lease ends, the client would accept the bytes that a proxy holds."""
+        expires_at = self._lease_granted_at + LEASE_WAIT_SECONDS
+        if self._loop.time() < expires_at:
+            self._set_lease_timer(self._loop.call_at(expires_at, self._end_after_lease))
             return
-        self._closed.set()
-        self._buffered = None
-        self._on_close()
+        self._set_lease_timer(None)
+        self._on_end()
         for delivery in self._deliveries:
             self._end_delivery(delivery)
+
+    def _set_lease_timer(self, timer: asyncio.TimerHandle | None) -> None:
+        if self._lease_timer is not None:
+            self._lease_timer.cancel()
+        self._lease_timer = timer
 
     def _check_open(self) -> None:
         if self._closed.is_set():
@@ -221,6 +268,7 @@ class Fetch:
             result_id=result.result_id,
             fetch_id=self._fetch_id,
             recipient=self._recipient,
+            proxy=self._proxy,
         )
         return _Delivery(held)
 
@@ -342,7 +390,12 @@ class Deliveries:
         self._resources.ledger.add_listener(_RECEIPT_PREFIX, self._observe_receipt)
 
     async def open_fetch(
-        self, user: User, run_id: str, fetch_id: str, reset_client: Callable[[], None]
+        self,
+        user: User,
+        run_id: str,
+        fetch_id: str,
+        reset_client: Callable[[], None],
+        proxy: str | None = None,
     ) -> Fetch:
         """Return once the first chunk has arrived, so that a refusal precedes any response."""
         resources = self._resources
@@ -376,6 +429,7 @@ class Deliveries:
             result,
             recipient,
             fetch_id,
+            proxy,
             reset_client,
             lambda: self._fetches.pop(key),
             wait_for_commit,

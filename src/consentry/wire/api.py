@@ -13,6 +13,8 @@ ItemT = TypeVar("ItemT")
 
 ARROW_STREAM_MEDIA_TYPE = "application/vnd.apache.arrow.stream"
 FETCH_ID_HEADER = "Consentry-Fetch-Id"
+LEASE_ID_HEADER = "Consentry-Lease-Id"
+LEASE_SECONDS_HEADER = "Consentry-Lease-Seconds"
 REQUEST_ID_HEADER = "Consentry-Request-Id"  # Takes the place of the query parameter `request_id`
 WAIT_SECONDS_MAX = 60.0
 PAGE_SIZE_MAX = 1000
@@ -35,6 +37,13 @@ class Page(Struct, Generic[ItemT], frozen=True):
     items: list[ItemT]
     next_cursor: str | None = None
     unavailable_members: tuple[str, ...] = ()  # They did not answer, so their items are missing
+
+
+class LeaseGrant(Struct, frozen=True):
+    """The client may accept result bytes for `lease_seconds`, from before it sent its request."""
+
+    lease_id: str
+    lease_seconds: float
 
 
 class ApproveRequest(Struct, frozen=True, forbid_unknown_fields=True):

@@ -75,6 +75,7 @@ class Attempt(Struct, frozen=True, kw_only=True, omit_defaults=True):
     result_id: str | None = None  # Delivery only
     fetch_id: str | None = None  # Delivery only: names the client's connection
     recipient: str | None = None  # Delivery only: "<member>/<user>"
+    proxy: str | None = None  # Delivery only: the address of the gateway's trusted proxy
 
     @property
     def attempt_id(self) -> str:

@@ -256,6 +256,7 @@ class ReleaseRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     recipient: str | None = None  # Delivery only: "<member>/<user>"
     retention: RetentionNote | None = None
     key_receivers: tuple[str, ...] = ()  # The escrow may send these owners the rows' join keys
+    proxy: str | None = None  # Delivery only: the address of the gateway's trusted proxy
 
     def list_index_terms(self) -> list[str]:
         table_terms = [f"table={self.table}"] if self.table else []

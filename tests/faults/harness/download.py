@@ -59,9 +59,12 @@ class Downloader(http.client.HTTPConnection):
             return body
 
     def read_result_with_receipt(self, run_id, entry, byte_count_max):
-        """Send the requests of `fetchOnce` in the console's `results/delivery.js`."""
+        """Send the requests of `fetchOnce` in the console's `results/delivery.js`.
+
+        It neither renews nor enforces the lease, so it records every byte that arrives.
+        """
         fetch_id = secrets.token_hex(16)
-        query = f"?fetch_id={fetch_id}&wait_seconds=10"
+        query = f"?fetch_id={fetch_id}&wait_seconds=10&lease=true"
         try:
             return self.read_result(run_id, entry, query, byte_count_max)
         except (OSError, http.client.HTTPException):

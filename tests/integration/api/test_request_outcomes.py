@@ -33,6 +33,7 @@ EXEMPTIONS = {
     "preview_policy": "stores nothing",
     "upload_part": "a part is invisible until a load names it",
     "confirm_receipt": "reports a fact that stays true, and depends on no state",
+    "renew_lease": "stores nothing",
     "end_recovery_wait": "runs without a ledger, and is never hedged",
     "sign_out": "calls what revoke_token calls, and leaves no valid token for a copy",
     "end_hold": "needs a rollback; see tests/simulation/alliance/test_late_requests.py",

@@ -3,6 +3,7 @@
 import pytest
 
 from tests.support.simulator.alliance.flow_scenarios import FLOW_SCENARIOS
+from tests.support.simulator.alliance.lease_scenarios import LEASE_SCENARIOS
 from tests.support.simulator.alliance.mutations import MUTATIONS
 from tests.support.simulator.alliance.purge_scenarios import PURGE_SCENARIOS
 from tests.support.simulator.alliance.restore_scenarios import RESTORE_SCENARIOS
@@ -29,6 +30,7 @@ def test_seed_replays_identically():
     [
         *ALL_SCENARIOS,
         *FLOW_SCENARIOS,
+        *LEASE_SCENARIOS,
         *RETURN_SCENARIOS,
         *RESTORE_SCENARIOS,
         *RETENTION_SCENARIOS,

@@ -13,12 +13,19 @@ import uvloop
 
 from consentry.client.profile import Profile
 from consentry.ledger.interface import CLOSED_PREFIX, LedgerStatus
-from consentry.model.errors import ConflictError, RefusalReason, RefusedError, UnavailableError
+from consentry.model.errors import (
+    ConflictError,
+    NotFoundError,
+    RefusalReason,
+    RefusedError,
+    UnavailableError,
+)
 from consentry.model.identity import MemberInfo, NodeId, Roster
 from consentry.node.api.server import start_api
 from consentry.node.authentication import create_bootstrap_tokens
 from consentry.node.certificates import create_authority, issue_node_certificate
 from consentry.runtime.environment import Environment
+from consentry.wire.api import LeaseGrant
 from consentry.wire.views import RunStatus
 
 CONTRACT = {"purpose": "fraud_investigation", "owners": ["bank_01"], "sql": "SELECT 1"}
@@ -107,9 +114,11 @@ class StubFetch:
     def close(self):
         self.is_closed = True
 
+    end_response = close
+
 
 class StubNode:
-    """Stands in for `services.gateway` and `services.deliveries` too."""
+    """Stands in for `services.gateway`, `services.deliveries` and `services.leases` too."""
 
     def __init__(self, member, index, oidc):
         self.member = member
@@ -138,6 +147,7 @@ class StubNode:
                 certificate_path=directory / "node.crt",
                 key_path=directory / "node.key",
                 oidc=oidc,
+                is_trusted_proxy=lambda address: False,
             ),
             environment=Environment(
                 NodeId("bank_01", index), "boot", roster, member.get_time, random.Random(index)
@@ -150,6 +160,7 @@ class StubNode:
             services=SimpleNamespace(
                 gateway=self,
                 deliveries=self,
+                leases=self,
                 hold=SimpleNamespace(is_held_locally=False),
                 witnesses=SimpleNamespace(publish=lambda: asyncio.sleep(0)),
             ),
@@ -202,7 +213,7 @@ class StubNode:
             waiting_for=("bank_02",) if self.member.state == "running" else (),
         )
 
-    async def open_fetch(self, user, run_id, fetch_id, reset_client):
+    async def open_fetch(self, user, run_id, fetch_id, reset_client, proxy):
         if self.member.state == "refused":
             raise RefusedError(RefusalReason.REVOKED, "bank_02", "bank_02 revoked the contract")
         if self.member.state != "ready":
@@ -214,6 +225,17 @@ class StubNode:
         status = await self.get_status(user, run_id, wait_seconds)
         if not status.is_finished:
             raise status.create_pending_error()
+
+    def create_lease(self, fetch, received_at):
+        held_seconds = self.loop.time() - received_at
+        return LeaseGrant(f"0-{fetch.fetch_id}", held_seconds + self.member.lease_seconds)
+
+    async def renew_lease(self, lease_id):
+        self.member.renewal_count += 1
+        await asyncio.sleep(self.member.renewal_wait_seconds)
+        if self.member.state == "refused":
+            raise NotFoundError("the fetch of this lease has ended")
+        return LeaseGrant(lease_id, self.member.renewal_wait_seconds + self.member.lease_seconds)
 
     async def confirm_receipt(self, user, fetch_id):
         self.member.receipts.append(fetch_id)
@@ -227,6 +249,9 @@ class StubMember:
         self.drafts = {}
         self.fetches = []
         self.receipts = []
+        self.lease_seconds = 3.0
+        self.renewal_wait_seconds = 1.0
+        self.renewal_count = 0
         self.state = "ready"
         self.title = "Title"
         self.clock_offset_seconds = 0

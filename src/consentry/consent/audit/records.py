@@ -95,6 +95,8 @@ def _read_permit(record: Record) -> _Fields:
         details["partition"] = str(attempt.partition)
     if attempt.recipient is not None:
         details["recipient"] = attempt.recipient
+    if attempt.proxy is not None:
+        details["proxy"] = attempt.proxy
     return {
         "kind": "permit",
         "run_id": attempt.run_id,
@@ -115,6 +117,7 @@ def _read_release(record: Record) -> _Fields:
         "buckets": release.buckets,
         "partition": release.partition,
         "recipient": release.recipient,
+        "proxy": release.proxy,
         "retention": msgspec.to_builtins(release.retention),
         "key_receivers": list(release.key_receivers) or None,
     }

@@ -37,6 +37,7 @@ from consentry.model.errors import (
 )
 from consentry.model.identity import NodeId
 from consentry.protocol.issuing import check_members
+from consentry.protocol.leases import LEASE_WAIT_SECONDS
 from consentry.runtime.overload import get_confirmation_seconds
 from consentry.runtime.tasks import gather_or_cancel, wait_for_first
 from consentry.transport.hedging import call_from_node, hedge, rank_from_node
@@ -50,6 +51,7 @@ _PROPOSAL_TIMEOUT_SECONDS = 10.0
 _WATCH_INTERVAL_SECONDS = 0.1
 _RETURN_DELAY_SECONDS = 0.1  # A revocation may have to wait for a node that fails meanwhile.
 _HEARTBEAT_INTERVAL_SECONDS = 5.0
+_LEASE_TIMEOUT_SECONDS = 0.9  # Then the issuer learns what it waits for, and asks again
 
 
 class MemberUnavailableError(UnavailableError):
@@ -65,12 +67,13 @@ class HeldAttempt:
     attempt: Attempt
     attempt_id: str
     approvers: dict[str, NodeId]  # The node to ask first, for each approver
-    stop: Callable[[], Awaitable[None]]  # Returns once the attempt can move no more bytes
+    stop: Callable[[], Awaitable[None]]  # Returns once this node moves no more of its bytes
     grants: dict[str, PermitGrant] = field(default_factory=dict)
     permits: dict[str, Permit] = field(default_factory=dict)  # Of `grants`
     driver: NodeId | None = None  # Known if the run's approvals were delegated
     # `ReadOutcome` requests in flight. `stop` must reset their connections.
     unanswered: Counter[NodeId] = field(default_factory=Counter)
+    removed: asyncio.Event = field(default_factory=asyncio.Event)
 
     @property
     def permit_set(self) -> PermitSet:
@@ -103,6 +106,8 @@ class Attempts:
         self._unreturned: dict[NodeId, list[FinishedAttempt]] = {}
 
     def start(self) -> None:
+        # An earlier boot may have granted a lease just before it ended.
+        self._earlier_leases_expire_at = asyncio.get_running_loop().time() + LEASE_WAIT_SECONDS
         self._resources.transport.register(StopAttempts, self._handle_stop)
         self._resources.transport.register(Ping, lambda peer, request: None)
         self._resources.transport.register(CheckMajority, self._handle_majority_check)
@@ -284,6 +289,7 @@ class Attempts:
     def remove_attempt(self, held: HeldAttempt) -> None:
         """Call this only once the attempt can move no more bytes."""
         self._attempts.pop(held.attempt_id, None)
+        held.removed.set()
 
     def return_permits(
         self, attempt_id: str, permits: Iterable[tuple[NodeId, str]], end: Signed | None = None
@@ -316,15 +322,38 @@ class Attempts:
     async def stop_attempts(self, is_selected: Callable[[HeldAttempt], bool]) -> None:
         selected = list(filter(is_selected, self._attempts.values()))
         await asyncio.gather(*(held.stop() for held in selected))
+        await self._wait_for_leases(selected, has_earlier_boot=True)
+
+    async def _wait_for_leases(
+        self, stopped: Iterable[HeldAttempt], has_earlier_boot: bool
+    ) -> None:
+        """P2: return once no client accepts bytes of `stopped`, or of an earlier boot's attempt."""
+        while has_earlier_boot and (remaining_seconds := self._get_earlier_lease_seconds()) > 0:
+            await asyncio.sleep(remaining_seconds)
+        for held in stopped:
+            if held.attempt.kind == "delivery":
+                await held.removed.wait()
+
+    def _get_earlier_lease_seconds(self) -> float:
+        return self._earlier_leases_expire_at - asyncio.get_running_loop().time()
 
     async def _handle_stop(self, peer: Peer, request: StopAttempts) -> tuple[str, ...]:
         live = [held for key in request.attempt_ids if (held := self._attempts.get(key))]
         if any(peer.member not in held.approvers for held in live):
             raise PermissionDeniedError(f"{peer.member} is not an approver of the attempt")
         if request.is_probe:
+            if self._get_earlier_lease_seconds() > 0:
+                return request.attempt_ids
             return tuple(held.attempt_id for held in live)
         # Without tasks, which cost loop iterations. The failure of one does not skip the others.
         async with AsyncExitStack() as stops:
             for held in live:
                 stops.push_async_callback(held.stop)
+        if request.boot_ids:
+            has_earlier_boot = request.boot_ids != (self._resources.environment.boot_id,)
+            try:
+                async with asyncio.timeout(_LEASE_TIMEOUT_SECONDS):
+                    await self._wait_for_leases(live, has_earlier_boot)
+            except TimeoutError:
+                raise UnavailableError("a client's lease on a result has not expired") from None
         return ()

@@ -283,7 +283,11 @@ class PermitCloser:
             self._start_query(query, partial(self._stop_holder, holder))
 
     async def _stop_holder(self, holder: NodeId, query: _Query, entries: list[_Entry]) -> None:
-        request = StopAttempts(tuple(entry.permit.attempt_id for entry in entries))
+        attempts = (entry.permit.attempt for entry in entries)
+        boot_ids = dict.fromkeys(item.boot_id for item in attempts if item.kind == "delivery")
+        request = StopAttempts(
+            tuple(entry.permit.attempt_id for entry in entries), boot_ids=tuple(boot_ids)
+        )
         if not await self._call_node(holder, request):
             self._add_evidence(entries, Evidence.HOLDER_STOPPED)
 

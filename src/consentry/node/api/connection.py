@@ -25,7 +25,7 @@ def _get_acknowledged_count(tcp_socket: socket.socket) -> int | None:
 
 
 class ClientConnection(web.RequestHandler):
-    """Closes its fetches once the socket is gone, when no buffered byte can reach the client."""
+    """Tells each of its fetches when this machine holds no more of the written bytes."""
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         # aiohttp forgets the transport when it starts a graceful close, which still sends data.
@@ -39,7 +39,7 @@ class ClientConnection(web.RequestHandler):
         self.reset()
         super().connection_lost(exception)
         for fetch in list(self._fetches):
-            fetch.close()
+            fetch.end_response()
 
     @property
     def is_open(self) -> bool:
@@ -53,7 +53,7 @@ class ClientConnection(web.RequestHandler):
     def close_when_received(
         self, fetch: Fetch, previous_count: int | None = None, delay_seconds: float = 0.0
     ) -> None:
-        """Close `fetch`, whose last byte is written, once the client's machine has every byte.
+        """End the response of `fetch`, whose last byte is written, once the peer has every byte.
 
         The event loop may hold bytes while the kernel's queue is empty, but writes them when it
         next polls. So two samples in different iterations must agree that nothing was sent.
@@ -63,7 +63,7 @@ class ClientConnection(web.RequestHandler):
             return
         count = _get_acknowledged_count(self._socket)
         if count is not None and count == previous_count:
-            fetch.close()
+            fetch.end_response()
             return
         delay_seconds = 0.0 if count is not None else min(2 * delay_seconds, _POLL_SECONDS_MAX)
         delay_seconds = max(delay_seconds, _POLL_SECONDS_MIN)

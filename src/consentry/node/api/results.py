@@ -1,5 +1,6 @@
 """Routes that deliver results."""
 
+import asyncio
 import time
 from functools import partial
 from typing import Annotated
@@ -19,50 +20,67 @@ from consentry.node.api.connection import ClientConnection
 from consentry.node.api.routing import Call, Router
 from consentry.node.authentication import TOKEN_PREFIX
 from consentry.runs.delivery import Fetch
-from consentry.wire.api import ARROW_STREAM_MEDIA_TYPE, FETCH_ID_HEADER, WaitSeconds
+from consentry.wire.api import (
+    ARROW_STREAM_MEDIA_TYPE,
+    FETCH_ID_HEADER,
+    LEASE_ID_HEADER,
+    LEASE_SECONDS_HEADER,
+    LeaseGrant,
+    WaitSeconds,
+)
 
 router = Router()
 
 _PROXY_HEADERS = ("Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Proto", "X-Real-IP")
+_RESULT_HEADERS = {
+    "Content-Type": ARROW_STREAM_MEDIA_TYPE,
+    "Cache-Control": "no-store",
+    "X-Accel-Buffering": "no",  # Otherwise nginx writes the result to a temporary file.
+}
 
 FetchId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$", max_length=32)]
+LeaseId = Annotated[str, msgspec.Meta(pattern="^[0-9]-[0-9a-f]{32}$", max_length=34)]
 
 
 @router.route("GET", "/v1/runs/{run_id}/result", response_media_type=ARROW_STREAM_MEDIA_TYPE)
 async def fetch_result(
-    call: Call, run_id: str, wait_seconds: WaitSeconds = 0, fetch_id: FetchId | None = None
+    call: Call,
+    run_id: str,
+    wait_seconds: WaitSeconds = 0,
+    fetch_id: FetchId | None = None,
+    lease: bool = False,
 ) -> web.StreamResponse:
     """Stream a run's result in Arrow's IPC format, after waiting up to `wait_seconds` for it.
 
     Every request obtains fresh permits from all approvers. If the delivery fails or is revoked
     midway, the connection is reset before the last HTTP chunk. `fetch_id` is a random value, new
-    for each request, that names it in a receipt. A request that shows a proxy is refused.
+    for each request, that names it in a receipt. With `lease`, the headers `Consentry-Lease-Id` and
+    `Consentry-Lease-Seconds` grant a lease, outside of which the client must accept no byte. A
+    request that shows a proxy is refused, unless it comes from one of the node's `trusted_proxies`.
     """
+    received_at = asyncio.get_running_loop().time()
     if call.request.version < HttpVersion11:
-        raise InvalidRequestError("results need HTTP/1.1, whose chunks reveal a truncated response")
-    if header := next((name for name in _PROXY_HEADERS if name in call.request.headers), None):
         raise InvalidRequestError(
-            f"the header {header} shows that this request passed a proxy, whose buffers a "
-            "revocation cannot discard; fetch results from a node directly"
+            "results need HTTP/1.1, whose chunks reveal a truncated response; "
+            "in nginx, set `proxy_http_version 1.1`"
         )
     connection = call.request.protocol
     assert isinstance(connection, ClientConnection)
     fetch_id = fetch_id or call.context.environment.create_id()
     fetch, started_at = await _open_fetch(call, connection, run_id, fetch_id, wait_seconds)
     connection.add_fetch(fetch)
+    headers = {**_RESULT_HEADERS, FETCH_ID_HEADER: fetch_id}
     try:
         await call.outcome.check_token()  # Obtaining the permits may have taken any time.
         chunk = await fetch.read_chunk()
+        if lease:
+            grant = call.context.services.leases.create_lease(fetch, received_at)
+            headers[LEASE_ID_HEADER] = grant.lease_id
+            headers[LEASE_SECONDS_HEADER] = str(grant.lease_seconds)
     except BaseException:
         fetch.close()
         raise
-    response = web.StreamResponse(
-        headers={
-            "Content-Type": ARROW_STREAM_MEDIA_TYPE,
-            "Cache-Control": "no-store",
-            FETCH_ID_HEADER: fetch_id,
-        }
-    )
+    response = web.StreamResponse(headers=headers)
     fetch.abort_if_unauthorized(partial(_check_api_token, call))
     try:
         await response.prepare(call.request)
@@ -83,6 +101,20 @@ async def fetch_result(
     return response
 
 
+def _find_trusted_proxy(call: Call) -> str | None:
+    """Return the peer's address if it is in `trusted_proxies`. Refuse any other visible proxy."""
+    address = call.request.remote
+    if address and call.context.config.is_trusted_proxy(address):
+        return address
+    if header := next((name for name in _PROXY_HEADERS if name in call.request.headers), None):
+        raise InvalidRequestError(
+            f"the header {header} shows that this request passed a proxy, whose buffers a "
+            "revocation cannot discard; fetch results from a node directly, or have an operator "
+            f"add {address} to trusted_proxies in node.toml"
+        )
+    return None
+
+
 async def _check_api_token(call: Call) -> None:
     """A provider's token cannot be revoked here, and may expire during a long download."""
     if get_bearer_token(call.request).startswith(TOKEN_PREFIX):
@@ -93,11 +125,13 @@ async def _open_fetch(
     call: Call, connection: ClientConnection, run_id: str, fetch_id: str, wait_seconds: float
 ) -> tuple[Fetch, float]:
     """Return the fetch, and the time at which its wait for the run ended."""
-    services = call.context.services
+    services, proxy = call.context.services, _find_trusted_proxy(call)
 
     async def open_as(user: User) -> tuple[Fetch, float]:
         started_at = time.monotonic()
-        fetch = await services.deliveries.open_fetch(user, run_id, fetch_id, connection.reset)
+        fetch = await services.deliveries.open_fetch(
+            user, run_id, fetch_id, connection.reset, proxy
+        )
         return fetch, started_at
 
     try:
@@ -114,11 +148,27 @@ async def _open_fetch(
 
 
 @router.route(
+    "POST",
+    "/v1/leases/{lease_id}/renewal",
+    is_public=True,
+    is_rate_limited=False,
+    decides_outcome=False,
+)
+async def renew_lease(call: Call, lease_id: LeaseId) -> LeaseGrant:
+    """Renew the lease of a download, about 1 s after its previous grant.
+
+    Any node of the member accepts it. It fails with `not_found` as soon as the download is stopped.
+    The secret `lease_id` authorizes it, since the download may outlast its token's expiry.
+    """
+    return await call.context.services.leases.renew_lease(lease_id)
+
+
+@router.route(
     "POST", "/v1/fetches/{fetch_id}/receipt", is_rate_limited=False, decides_outcome=False
 )
 async def confirm_receipt(call: Call, fetch_id: FetchId) -> None:
     """Report that the client has read the whole response, or has closed its connection.
 
-    Any node of the member accepts it. Closing the connection to a running node has the same effect.
+    Any node of the member accepts it. It ends the lease, so the client must accept no later byte.
     """
     await call.context.services.deliveries.confirm_receipt(call.user, fetch_id)

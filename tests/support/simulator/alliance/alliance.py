@@ -155,6 +155,7 @@ class Alliance(World):
         self.size_factors = {}  # By owner, where its tables have other sizes
         self.engine_versions = {}  # By node, where it differs from the usual one
         self.slow_work_probability = random.choice([0.0, 0.1, 0.3])
+        self.has_proxies = False  # Whether analysts fetch with a lease, through a proxy
         self.derived = {}  # By blob id
         self.step_pieces = {}  # By piece id
         self.key_sets = {}  # By the text that stands for the keys

@@ -6,10 +6,12 @@ import contextlib
 from consentry.ledger.requests import RecordedOutcome
 from consentry.model.errors import (
     ConflictError,
+    NotFoundError,
     RevocationPendingError,
     RunPendingError,
     UnavailableError,
 )
+from consentry.protocol.leases import CLOCK_RATE_MIN
 from tests.support.simulator.alliance.data import RESULT_CHUNK_COUNT, create_chunk, get_result_id
 from tests.support.simulator.loop import NO_PROCESS
 
@@ -41,6 +43,8 @@ async def call_any_node(world, member, operation, timeout_seconds=2.0):
 class ClientConnection:
     """Written chunks wait in the gateway's kernel until the client reads or someone resets."""
 
+    _TIMEOUTS_SECONDS = (0.5, 5.0, 5.0)
+
     def __init__(self, world, user, member, run_id, read_seconds=None):
         self._world = world
         self._user = user
@@ -60,11 +64,11 @@ class ClientConnection:
         world = self._world
         self._process = machine.process
         task = machine.process.create_task(self._serve(machine, machine.services))
-        await asyncio.wait([self._ended], timeout=world.random.choice([0.5, 5.0, 5.0]))
+        await asyncio.wait([self._ended], timeout=world.random.choice(self._TIMEOUTS_SECONDS))
         self._is_open = False
         if world.random.random() < 0.7:  # Otherwise only the receipt tells the gateway.
             self._process.call_later(world.network.draw_latency(), self._close_fetch)
-        world.loop.create_task(call_any_node(world, self._member, self._confirm_receipt))
+        self._send_receipt()
         if task.done():
             with contextlib.suppress(UnavailableError, ConflictError, RunPendingError):
                 task.result()
@@ -74,6 +78,10 @@ class ClientConnection:
         expected = [create_chunk(result_id, index) for index in range(RESULT_CHUNK_COUNT)]
         world.require(self._chunks == expected, "P4", f"a fetch returned {self._chunks}")
         return result_id
+
+    def _send_receipt(self):
+        world = self._world
+        world.loop.create_task(call_any_node(world, self._member, self._confirm_receipt))
 
     def _confirm_receipt(self, machine):
         return machine.services.deliveries.confirm_receipt(self._user, self._fetch_id)
@@ -107,11 +115,14 @@ class ClientConnection:
 
     def _read(self, chunk):
         if self._is_open and self._process.is_alive:
-            recipient = f"{self._member}/{self._user.name}"
-            self._world.checker.observe_delivery(chunk, recipient, self._start_step)
-            self._chunks.append(chunk)
-            if len(self._chunks) == RESULT_CHUNK_COUNT:
-                self._ended.set_result(None)
+            self._accept_chunk(chunk)
+
+    def _accept_chunk(self, chunk):
+        recipient = f"{self._member}/{self._user.name}"
+        self._world.checker.observe_delivery(chunk, recipient, self._start_step)
+        self._chunks.append(chunk)
+        if len(self._chunks) == RESULT_CHUNK_COUNT:
+            self._ended.set_result(None)
 
     def _reset(self):
         self._is_open = False
@@ -120,4 +131,75 @@ class ClientConnection:
 
     def _close_fetch(self):
         if self._fetch is not None:
-            self._fetch.close()
+            self._fetch.end_response()
+
+
+class ProxiedConnection(ClientConnection):
+    """A client with a lease, behind a proxy whose buffer neither a reset nor a crash discards.
+
+    Its clock has the lowest rate that a lease tolerates.
+    """
+
+    _TIMEOUTS_SECONDS = (15.0,)
+
+    def __init__(self, world, *arguments, sends_receipt=True, renewal_delay_seconds=0.001):
+        super().__init__(world, *arguments)
+        self._sends_receipt = sends_receipt
+        self._renewal_delay_seconds = renewal_delay_seconds
+        self._requested_at = world.loop.now
+        self._expires_at = None
+        self._unaccepted_chunks = []
+        self._is_accepting = True
+
+    async def _serve(self, machine, services):
+        self._leases, self._received_at = services.leases, self._world.loop.now
+        await super()._serve(machine, services)
+        self._close_fetch()  # The proxy has acknowledged every byte.
+
+    def _write(self, chunk):
+        if self._expires_at is None:
+            grant = self._leases.create_lease(self._fetch, self._received_at)
+            self._apply_grant(grant, self._requested_at)
+            self._world.loop.create_task(
+                self._run_renewals(grant.lease_id), context=NO_PROCESS.copy()
+            )
+        super()._write(chunk)
+
+    async def _run_renewals(self, lease_id):
+        world = self._world
+        while self._is_accepting:
+            requested_at, grant = world.loop.now, None
+            with contextlib.suppress(NotFoundError):
+                grant = await call_any_node(
+                    world, self._member, lambda node: node.services.leases.renew_lease(lease_id)
+                )
+                world.counts["lease renewals"] += 1
+            await asyncio.sleep(self._renewal_delay_seconds)
+            if grant is None:
+                self._is_accepting = False
+                super()._reset()
+            else:
+                self._apply_grant(grant, requested_at)
+
+    def _apply_grant(self, grant, requested_at):
+        self._expires_at = requested_at + grant.lease_seconds / CLOCK_RATE_MIN
+        self._accept_chunks()
+
+    def _read(self, chunk):
+        self._unaccepted_chunks.append(chunk)
+        self._accept_chunks()
+
+    def _accept_chunks(self):
+        if self._is_accepting and self._world.loop.now < self._expires_at:
+            while self._unaccepted_chunks:
+                self._accept_chunk(self._unaccepted_chunks.pop(0))
+
+    def _reset(self):
+        if self._expires_at is None:
+            super()._reset()
+        self._is_open = False
+
+    def _send_receipt(self):
+        self._is_accepting = False
+        if self._sends_receipt:
+            super()._send_receipt()

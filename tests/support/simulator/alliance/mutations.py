@@ -6,6 +6,7 @@ Where two checks enforce the same rule, the entry removes both.
 from tests.support.simulator.alliance import (
     delegation,
     escrow_mutations,
+    lease_scenarios,
     purge_scenarios,
     restore_scenarios,
     retention_scenarios,
@@ -35,6 +36,7 @@ def _omit_evidence(name):
 
 MUTATIONS = {
     **escrow_mutations.MUTATIONS,
+    **lease_scenarios.MUTATIONS,
     **purge_scenarios.MUTATIONS,
     **restore_scenarios.MUTATIONS,
     **retention_scenarios.MUTATIONS,

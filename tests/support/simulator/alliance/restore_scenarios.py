@@ -7,6 +7,7 @@ from consentry.consent.rollback.older_attempts import StopOlderAttempts
 from consentry.consent.rollback.witnesses import GetWitness, StoreWitness
 from consentry.escrow.messages import OpenDelivery
 from consentry.escrow.store.objects import RESULT_GROUP
+from consentry.protocol.leases import LEASE_WAIT_SECONDS
 from consentry.wire.consent import Scope
 from tests.support.simulator.alliance.clients import ClientConnection
 from tests.support.simulator.alliance.data import RESULT_CHUNK_COUNT
@@ -224,7 +225,7 @@ async def present_permit_from_between_restores(seed):
         delay_requests(workload, *delayed_types[:2], seconds=100.0)
         await force_recovery(snapshot)
         revocation = workload.start(workload.officers[OWNER].revoke(SCOPE))
-        await asyncio.wait([revocation], timeout=2)
+        await asyncio.wait([revocation], timeout=LEASE_WAIT_SECONDS + 2)
         await call_escrow(world, OpenDelivery(requests[-1].permit_set, 0))
         is_withheld = False
         await world.boot_all()
@@ -241,6 +242,7 @@ async def replay_permits_at_restored_escrow(seed):
         snapshot = take_snapshot(world, ESCROW)
         await analyst.fetch_result(REQUESTER)
         await workload.officers[OWNER].revoke(SCOPE)
+        delay_requests(workload, DeleteDerivedData)
         await _roll_back_witnessed(workload, snapshot)
         await end_hold(world, ESCROW)
         await call_escrow(world, OpenDelivery(requests[-1].permit_set, 0))
@@ -256,6 +258,8 @@ async def fence_delivery_at_restored_escrow(seed):
 
         async def roll_back_and_revoke():
             await _roll_back_witnessed(workload, snapshot)
+            if seed % 2 == 0:  # Until then, the escrow does not confirm its own hold.
+                await asyncio.sleep(LEASE_WAIT_SECONDS + 0.2)
             await workload.officers[OWNER].revoke(SCOPE)
 
         await _download_during(workload, analyst, roll_back_and_revoke)

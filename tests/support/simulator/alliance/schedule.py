@@ -52,6 +52,7 @@ async def run_schedule(seed):
     node_counts = {member: random.choice([1, 1, 3, 3, 3, 5]) for member in MEMBERS}
     with use_hash_signatures():
         world = Alliance(seed, node_counts)
+        world.has_proxies = seed % 3 == 2
         world.loop.trace(node_counts)
         if random.random() < 0.3:
             world.enlarge_tables(OWNERS)

@@ -13,7 +13,12 @@ from consentry.model.errors import (
 )
 from consentry.model.identity import User
 from consentry.wire.contract import Conditions
-from tests.support.simulator.alliance.clients import ClientConnection, call_any_node, create_outcome
+from tests.support.simulator.alliance.clients import (
+    ClientConnection,
+    ProxiedConnection,
+    call_any_node,
+    create_outcome,
+)
 from tests.support.simulator.alliance.consents import NEVER, RULE_NAME, create_policy
 
 ANALYST = User("analyst", frozenset({"analyst"}))
@@ -183,12 +188,23 @@ class Analyst:
         self.is_cancel_requested = True
         await self._call(lambda gateway: gateway.cancel(ANALYST, self.status.run_id))
 
+    def _create_connection(self, member):
+        world = self._world
+        arguments = world, ANALYST, member, self.status.run_id
+        if not world.has_proxies:
+            return ClientConnection(*arguments)
+        return ProxiedConnection(
+            *arguments,
+            sends_receipt=world.random.random() < 0.7,
+            renewal_delay_seconds=world.random.choice([0.001, 2.0, 5.0]),
+        )
+
     async def fetch_result(self, member):
         """Fetch at `member` until the whole result has arrived or is refused. Return which."""
         world, earlier_refusal = self._world, self._fetch_refusal
         while True:
             if machines := [item for item in world.list_machines(member) if item.is_serving]:
-                connection = ClientConnection(world, ANALYST, member, self.status.run_id)
+                connection = self._create_connection(member)
                 try:
                     result_id = await connection.fetch_result(world.random.choice(machines))
                 except RefusedError as error:

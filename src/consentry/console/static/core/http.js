@@ -44,7 +44,8 @@ export async function sendRequest(token, method, path, { query = {}, body, signa
   });
   try {
     const response = await fetch(request).catch(throwTransferError);
-    if (!response.ok) throw new ApiError((await response.json()).error);
+    // A proxy reports the failure of its connection to the node in HTML.
+    if (!response.ok) throw new ApiError((await response.json().catch(throwTransferError)).error);
     return response;
   } catch (error) {
     error.isOutcomeUnknown =

@@ -1,6 +1,7 @@
 // Fetches a result through the gated delivery, and confirms each fetch with a receipt.
 
-import { createRandomId, encodePath, sendRequest } from "../core/http.js";
+import { createRandomId, createTransferError, encodePath, sendRequest } from "../core/http.js";
+import { enforceLease, startTimer } from "./lease.js";
 
 const ATTEMPT_COUNT = 3;
 
@@ -8,14 +9,17 @@ async function fetchOnce(token, runId, consume) {
   const fetchId = createRandomId();
   const controller = new AbortController();
   try {
-    const options = { query: { fetch_id: fetchId, wait_seconds: 10 }, signal: controller.signal };
-    return await consume(
-      await sendRequest(token, "GET", encodePath`runs/${runId}/result`, options),
-    );
+    const query = { fetch_id: fetchId, wait_seconds: 10, lease: true };
+    const options = { query, signal: controller.signal };
+    const getElapsedSeconds = startTimer();
+    const response = await sendRequest(token, "GET", encodePath`runs/${runId}/result`, options);
+    return await consume(enforceLease(response, getElapsedSeconds, controller));
+  } catch (error) {
+    throw error.name === "AbortError" ? createTransferError() : error; // The lease has ended.
   } finally {
-    // A receipt states that no more bytes can arrive, so an unfinished transfer is closed first.
+    // A receipt states that no more bytes are accepted, so the transfer and its lease end first.
     controller.abort();
-    // Without a receipt the delivery stays open, and a revocation resets its connection instead.
+    // Without a receipt, a revocation waits until the lease has expired.
     await sendRequest(token, "POST", `fetches/${fetchId}/receipt`).catch(console.warn);
   }
 }
