@@ -12,6 +12,7 @@ from aetcd import rpc
 from bench.alternatives.groups import GUARD, PERMIT, provision_member
 from bench.ledger import REPLICA_COUNT
 from consentry.model.errors import UnavailableError
+from consentry.runtime.overload import HedgeBudget
 from consentry.transport.hedging import hedge
 
 # A follower does not resend a proposal that it has forwarded to a paused leader, and fails it only
@@ -30,6 +31,7 @@ class EtcdGroup:
         self._stores = [rpc.KVStub(channel) for channel in channels]
         self._maintenance = [rpc.MaintenanceStub(channel) for channel in channels]
         self._preferred_index = 0
+        self.hedge_budget = HedgeBudget()
 
     async def append(self, key: str) -> bool:
         put = rpc.RequestOp(request_put=rpc.PutRequest(key=key.encode(), value=PERMIT))

@@ -13,3 +13,4 @@
 - **Test:** `test_approval.py`, `test_join_keys.py`, `test_reductions.py`, `test_reuse.py` and `test_shared_cells.py` in
   `tests/integration/consent`
 - **Failed attempts:** None. Counting only one attempt's releases was rejected, because it would hide a needless repetition.
+- **Later:** [Load no longer causes these hedges](../load-is-not-a-fault.md), so `suppress_false_suspicions` was removed.

@@ -8,3 +8,4 @@
 - **Cost:** None.
 - **Test:** `tests/unit/transport/test_liveness.py::test_long_request_is_not_repeated_while_pings_are_lost`
 - **Failed attempts:** None.
+- **Later:** [A peer that sends heartbeats is no longer pinged](../load-is-not-a-fault.md), so the test injects its false suspicion.

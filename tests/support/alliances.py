@@ -1,10 +1,7 @@
 """Contracts and assertions that the consent tests share."""
 
-import os
 import time
 import uuid
-from pathlib import Path
-from unittest import mock
 
 import pytest
 
@@ -23,14 +20,6 @@ def create_policy(**fields):
     """Purposes that start with `fraud` are approved by rule; others go to an officer."""
     rules = [{"name": "fraud", "when": 'contract.purpose.startsWith("fraud")', "action": "approve"}]
     return {"trusted_escrows": ["*"], "host_for": ["*"], "rules": rules, **fields}
-
-
-def suppress_false_suspicions():
-    """Return a context whose new nodes suspect a running peer only after 10 s of silence.
-
-    For tests that count a run's releases or bytes: a hedge after a late ping repeats them.
-    """
-    return mock.patch.dict(os.environ, PYTHONPATH=str(Path(__file__).with_name("node_hooks")))
 
 
 def apply_as_both_officers(alliance, bank, policy):

@@ -37,7 +37,7 @@ from consentry.runs.status import create_status
 from consentry.runs.window import RunWindow
 from consentry.runs.withdrawals import Withdrawals
 from consentry.runtime.cache import LruCache
-from consentry.runtime.overload import get_confirmation_seconds
+from consentry.runtime.overload import LASTING_SILENCE_SECONDS, get_confirmation_seconds
 from consentry.runtime.tasks import retry_while_unavailable
 from consentry.transport.hedging import call_member, hedge
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request
@@ -285,11 +285,11 @@ class Coordinator:
     async def _confirm_takeover(self, run: RunRecord) -> None:
         """Raise if an earlier node in the takeover order answers after all."""
         age_seconds = self._resources.environment.get_time() - run.submitted_at
-        if timeout_seconds := get_confirmation_seconds(age_seconds):
-            predecessors = self._rank_drivers(run)[:-1]
-            answers = [self._is_serving(node, timeout_seconds) for node in predecessors]
-            if any(await asyncio.gather(*answers)):
-                raise UnavailableError(f"another node drives run {run.run_id}")
+        timeout_seconds = max(get_confirmation_seconds(age_seconds), LASTING_SILENCE_SECONDS)
+        predecessors = self._rank_drivers(run)[:-1]
+        answers = [self._is_serving(node, timeout_seconds) for node in predecessors]
+        if any(await asyncio.gather(*answers)):
+            raise UnavailableError(f"another node drives run {run.run_id}")
 
     async def _wait_as_driver(self, run: RunRecord, wait_seconds: float) -> RunReport:
         if run.run_id not in self._active and self._find_report(run) is None:

@@ -36,6 +36,7 @@ from consentry.runs.retries import RetryPolicy
 from consentry.runs.routing import Router
 from consentry.runs.status import create_status
 from consentry.runs.window import RunWindow
+from consentry.runtime.overload import LASTING_SILENCE_SECONDS
 from consentry.runtime.tasks import Backoff, retry_while_unavailable, wait_for_first
 from consentry.transport.hedging import hedge
 from consentry.wire.runs import (
@@ -348,7 +349,7 @@ class Driver:
             return reply
 
         try:
-            reply = await hedge(transport, nodes, execute_on_node)
+            reply = await hedge(transport, nodes, execute_on_node, None, LASTING_SILENCE_SECONDS)
         except UnavailableError as error:
             _logger.info("no escrow node ran the job: %s", error, extra={"run_id": self.run.run_id})
             escrow = nodes[0].member

@@ -1,13 +1,17 @@
 """Tells a node that its event loop or its machine is busy."""
 
 import asyncio
+import io
 import logging
 import math
+import operator
 import os
 from collections import deque
 from collections.abc import Callable
 from pathlib import Path
 from time import monotonic, process_time
+
+from consentry.runtime.liveness import Health
 
 _CPU_WINDOW_SECONDS = 0.25
 _BUSY_CPU_SHARE = 0.7
@@ -15,7 +19,6 @@ _TICK_SECONDS = 0.025
 _LATE_SECONDS = 0.05
 _TICK_COUNT = 5
 _LATE_TICK_COUNT_MIN = 4  # Of the last `_TICK_COUNT`, so that one pause does not count
-_ACTIVE_SECONDS = 1.0
 _SATURATED_THREADS_PER_CORE = 1.5
 _SATURATED_LOAD_PER_CORE = 0.5  # A burst of half a minute, in the average of one
 
@@ -52,40 +55,59 @@ class CpuMeter:
         return self._is_busy
 
 
-class StarvationMeter:
-    """Measures how late timers are, less the process's own CPU time. It stops while unused.
+class _LateTicks:
+    """Is set by mostly late ticks, and cleared by none, so that callers do not alternate."""
 
-    See journal/partial-failures.md.
-    """
+    def __init__(self) -> None:
+        self.is_set = False
+        self.are_late: deque[bool] = deque(maxlen=_TICK_COUNT)
+
+    def add_tick(self, seconds: float) -> None:
+        self.are_late.append(seconds > _TICK_SECONDS + _LATE_SECONDS)
+        self.is_set = sum(self.are_late) >= (1 if self.is_set else _LATE_TICK_COUNT_MIN)
+
+
+class SchedulingMeter:
+    """Tells from the kernel's counters why timers are late. See journal/load-is-not-a-fault.md."""
 
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
-        self._are_late: deque[bool] = deque([False], maxlen=_TICK_COUNT)
-        self._is_starved = False
-        self._use_time = 0.0
-        self._is_running = False
+        self._delayed = _LateTicks()
+        self._suspended = _LateTicks()
+        self._statistics = io.FileIO("/proc/thread-self/schedstat")
+        self._timer: asyncio.TimerHandle | None = None
 
-    def is_starved(self) -> bool:
-        """Return the latest verdict, and keep measuring for a while."""
-        self._use_time = monotonic()
-        if not self._is_running:
+    def close(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._statistics.close()
+
+    def get_health(self) -> Health:
+        """Return the latest verdict. Each call starts a tick, and ticks repeat while they are late.
+
+        A process that waits for a core is busy. One that is repeatedly not even runnable is
+        impaired, as on a throttled or swapping machine.
+        """
+        if self._timer is None and not self._statistics.closed:
             self._start_tick()
-        return self._is_starved
+        if self._suspended.is_set:
+            return Health.IMPAIRED
+        return Health.BUSY if self._delayed.is_set else Health.HEALTHY
+
+    def _read_clocks(self) -> tuple[float, float]:
+        """Return the seconds in which this process did not run, and its run queue delay."""
+        queued_nanoseconds = int(os.pread(self._statistics.fileno(), 128, 0).split()[1])
+        return monotonic() - process_time(), queued_nanoseconds / 1e9
 
     def _start_tick(self) -> None:
-        self._is_running = True
-        self._loop.call_later(_TICK_SECONDS, self._handle_tick, monotonic() - process_time())
+        self._timer = self._loop.call_later(_TICK_SECONDS, self._handle_tick, self._read_clocks())
 
-    def _handle_tick(self, idle_time_at_start: float) -> None:
-        now = monotonic()
-        self._are_late.append(
-            now - process_time() - idle_time_at_start > _TICK_SECONDS + _LATE_SECONDS
-        )
-        late_count = sum(self._are_late)
-        if late_count >= _LATE_TICK_COUNT_MIN and not self._is_starved:
-            _logger.warning("the node gets too little CPU time, and asks callers to prefer others")
-        # It takes a whole window of punctual ticks to end, so that callers do not alternate.
-        self._is_starved = late_count >= (1 if self._is_starved else _LATE_TICK_COUNT_MIN)
-        self._is_running = False
-        if now - self._use_time < _ACTIVE_SECONDS or late_count:
+    def _handle_tick(self, initial_clocks: tuple[float, float]) -> None:
+        was_suspended, self._timer = self._suspended.is_set, None
+        idle_seconds, queued_seconds = map(operator.sub, self._read_clocks(), initial_clocks)
+        self._delayed.add_tick(idle_seconds)
+        self._suspended.add_tick(idle_seconds - queued_seconds)
+        if self._suspended.is_set and not was_suspended:
+            _logger.warning("the node is repeatedly suspended, and asks callers to use others")
+        if any(self._delayed.are_late):
             self._start_tick()

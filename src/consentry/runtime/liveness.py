@@ -6,6 +6,7 @@ The constants are explained in journal/transport.md.
 
 import asyncio
 from collections.abc import Callable
+from enum import IntEnum
 from time import monotonic
 
 from consentry.runtime.overload import DecayingPeak, SilenceCounter
@@ -16,17 +17,24 @@ SLACK_SECONDS_MAX = 1.0
 _OVERLOAD_SECONDS_MAX = 10.0
 _INITIAL_ROUND_TRIP_SECONDS = 0.1
 _SHARED_DELAY_SECONDS_MAX = 0.1  # Bounds the effect of one slow peer on the others' timeouts
-_MIN_PING_INTERVAL_SECONDS = 0.01
+# A peer that has sent something is not probed for this long. Its heartbeats come sooner, as does
+# a recheck of `confirm_silence`, which therefore starts again even if every pong is late.
+_PING_INTERVAL_SECONDS_MIN = 0.4
+_BUSY_REPORT_SECONDS = 2.0
 _PING_INTERVAL_SECONDS_MAX = 1.0
-_REPEAT_PING_INTERVAL_SECONDS = 0.06
 _PING_INTERVAL_PER_WATCH_SECOND = 0.25
 _RECOVERY_PROBE_INTERVAL_SECONDS = 0.25
 _LIGHT_LOAD_SLACK_SECONDS = 0.04  # Added slack up to which a first ping is not delayed
 _UNREACHABLE_SECONDS_MIN = 0.35
 _POLL_DELAY_SECONDS = 0.001
-# A suspected peer that sends something is not probed for this long. It exceeds a recheck of
-# `confirm_silence`, which therefore starts again even if every pong is late.
-_TRUST_SECONDS = 0.4
+
+
+class Health(IntEnum):
+    """What a node reports of itself, best first."""
+
+    HEALTHY = 0
+    BUSY = 1  # It waits for cores. New calls prefer other nodes, but no call is repeated
+    IMPAIRED = 2  # It answers, but makes no progress. Callers treat it as silent
 
 
 class LoadEstimate:
@@ -47,8 +55,8 @@ class FailureDetector:
 
     def __init__(self, send_ping: Callable[[], None], load: LoadEstimate) -> None:
         self.is_suspected = False
-        self.is_impaired = False  # It answers, but is starved of CPU time or has no majority
-        self._has_reported_impairment = False
+        self.is_impaired = False
+        self._reported_health = Health.HEALTHY
         self._impairments = load.impairments
         self._impairment_watchers: set[asyncio.Future[None]] = set()
         self._send_ping = send_ping
@@ -59,7 +67,6 @@ class FailureDetector:
         self._round_trip_seconds = _INITIAL_ROUND_TRIP_SECONDS
         self._receive_time = 0.0
         self._failure_time = 0.0
-        self._next_probe_time_min = 0.0
         self._ping_time: float | None = None  # Of the one unanswered ping
         self._probe_time: float | None = None  # Since when a sign of life is expected
         self._watchers: dict[asyncio.Future[None], float] = {}  # Value: start time
@@ -89,6 +96,11 @@ class FailureDetector:
             self._ensure_ping()
 
     @property
+    def is_busy(self) -> bool:
+        is_recent = monotonic() - self._receive_time < _BUSY_REPORT_SECONDS
+        return is_recent and self._reported_health is not Health.HEALTHY
+
+    @property
     def receive_time(self) -> float:
         return self._receive_time
 
@@ -109,9 +121,7 @@ class FailureDetector:
     def record_receive(self) -> None:
         self._receive_time = monotonic()
         self._probe_time = None
-        if self.is_suspected:
-            self.is_suspected = False
-            self._next_probe_time_min = self._receive_time + _TRUST_SECONDS
+        self.is_suspected = False
 
     def record_connect(self, duration_seconds: float) -> None:
         """Record a TCP handshake. It is no sign of life: a paused peer's kernel completes it."""
@@ -138,12 +148,12 @@ class FailureDetector:
             self._delay.add_sample(delay, now)
             self._shared_delay.add_sample(min(delay, _SHARED_DELAY_SECONDS_MAX), now)
 
-    def record_report(self, *, is_impaired: bool) -> None:
+    def record_report(self, health: Health) -> None:
         """Record what a pong or a heartbeat says about its sender."""
-        now = monotonic()
-        if is_impaired and not self._has_reported_impairment:
+        now, is_impaired = monotonic(), health is Health.IMPAIRED
+        if is_impaired and self._reported_health is not Health.IMPAIRED:
             self._impairments.record_silence(now)
-        self._has_reported_impairment = is_impaired
+        self._reported_health = health
         # If many peers are impaired, the cause is load, to which a hedge would add.
         self.is_impaired = is_impaired and self._impairments.get_timeout_factor(now) == 1
         if self.is_impaired:
@@ -170,17 +180,15 @@ class FailureDetector:
         """Long watches ping rarely: detection then adds a fixed fraction to the time waited."""
         watched_at = next(reversed(self._watchers.values()))
         interval = (now - watched_at) * _PING_INTERVAL_PER_WATCH_SECOND
-        # A peer that has answered since then is probably just working on the request.
-        has_answered = self._receive_time > watched_at
-        floor = _REPEAT_PING_INTERVAL_SECONDS if has_answered else _MIN_PING_INTERVAL_SECONDS
+        interval = max(interval, _PING_INTERVAL_SECONDS_MIN)
         # Under load the timeout grows, and pings at a fixed rate would add to that load.
         added_slack = self._get_scaled_slack(now) - MIN_SLACK_SECONDS
-        interval = min(max(interval, floor), _PING_INTERVAL_SECONDS_MAX) + added_slack
+        interval = min(interval, _PING_INTERVAL_SECONDS_MAX) + added_slack
         # A first ping waits too, or every call on an otherwise idle connection would cause one.
         # The oldest watch counts, so that new ones cannot postpone it.
         first_delay = min(added_slack - _LIGHT_LOAD_SLACK_SECONDS, _PING_INTERVAL_SECONDS_MAX)
         first_time = next(iter(self._watchers.values())) + first_delay
-        return max(self._receive_time + interval, first_time, self._next_probe_time_min)
+        return max(self._receive_time + interval, first_time)
 
     def _ensure_ping(self) -> None:
         if self._ping_time is None:

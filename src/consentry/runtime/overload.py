@@ -11,6 +11,11 @@ _RECHECK_INTERVAL_SECONDS = 0.1
 _TIMER_RESOLUTION_SECONDS = 0.001
 _HALF_LIFE_SECONDS = 4.0
 _FACTOR_MAX = 256.0
+_HEDGES_PER_OPERATION = 0.02
+_HEDGE_BURST_COUNT = 8.0
+
+# A silence of this length justifies any failover. A shorter one is often a wait for a core.
+LASTING_SILENCE_SECONDS = 0.5
 
 
 class DecayingPeak:
@@ -46,6 +51,9 @@ class SilenceCounter:
         self._count = self._get_count(now) + 1
         self._time = now
 
+    def has_recent_silence(self, now: float) -> bool:
+        return self._get_count(now) > 0.25  # Two half-lives
+
     def get_timeout_factor(self, now: float) -> float:
         """Return the factor for silence timeouts: 1, times 3 for each count above the tolerated."""
         excess = min(max(self._get_count(now) - self._tolerated_count, 0.0), 16.0)
@@ -53,6 +61,21 @@ class SilenceCounter:
 
     def _get_count(self, now: float) -> float:
         return self._count * float(0.5 ** ((now - self._time) / _HALF_LIFE_SECONDS))
+
+
+class HedgeBudget:
+    """A token bucket that limits a node's speculative hedges to a share of its operations."""
+
+    def __init__(self) -> None:
+        self._token_count = _HEDGE_BURST_COUNT
+
+    def record_operation(self) -> None:
+        self._token_count = min(self._token_count + _HEDGES_PER_OPERATION, _HEDGE_BURST_COUNT)
+
+    def take_token(self) -> bool:
+        has_token = self._token_count >= 1
+        self._token_count -= has_token
+        return has_token
 
 
 def get_confirmation_seconds(elapsed_seconds: float) -> float:
@@ -63,7 +86,7 @@ def get_confirmation_seconds(elapsed_seconds: float) -> float:
 async def confirm_silence(
     wait_until_silent: Callable[[], Awaitable[None]],
     recheck_timeout_seconds: float | None = None,
-    seconds_min: float = 0.0,
+    get_seconds_min: Callable[[], float] = float,
 ) -> None:
     """Wait for a silence that lasts, so that a false alarm does not duplicate much work.
 
@@ -74,9 +97,8 @@ async def confirm_silence(
     started_at = loop.time()
     while True:
         await wait_until_silent()
-        deadline = loop.time() + max(
-            get_confirmation_seconds(loop.time() - started_at), seconds_min
-        )
+        seconds = get_confirmation_seconds(loop.time() - started_at)
+        deadline = loop.time() + max(seconds, get_seconds_min())
         with suppress(TimeoutError):
             while (remaining_seconds := deadline - loop.time()) > _TIMER_RESOLUTION_SECONDS:
                 await asyncio.sleep(min(remaining_seconds, _RECHECK_INTERVAL_SECONDS))

@@ -13,6 +13,7 @@ from consentry.runtime.overload import DecayingPeak, SilenceCounter, get_confirm
 PathT = TypeVar("PathT", bound=Hashable)
 
 HEARTBEAT_INTERVAL_SECONDS = 0.2
+PROGRESS_INTERVAL_SECONDS = 0.05  # Between the first checks of a stream
 
 _TIMEOUT_SECONDS = 0.55
 _HANDSHAKE_TIMEOUT_SECONDS = 1.0  # The peer may have to start its workers
@@ -68,6 +69,7 @@ class StallDetector(Generic[PathT]):
         self._stalled = stalled
         self._loop = asyncio.get_running_loop()
         self._start_time = self._progress_time = self._loop.time()
+        self._silence_seconds = 0.0  # At the last check
 
     def restart_timeout(self) -> None:
         """Call this after a wait of which the peer is not the cause."""
@@ -75,16 +77,22 @@ class StallDetector(Generic[PathT]):
 
     def record_progress(self) -> None:
         now = self._loop.time()
-        self._paths.record_progress(self._path, now - self._progress_time, now)
-        self._progress_time = now
+        self._paths.record_progress(self._path, self._silence_seconds, now)
+        self._progress_time, self._silence_seconds = now, 0.0
         self._stalled.clear()
+
+    def record_silence(self, seconds: float) -> None:
+        """Record the receiver's report, so that a hung receiver is not held against the peer."""
+        self._progress_time = self._loop.time() - seconds
+        self.check_timeout()
 
     def check_timeout(self, *, is_handshake: bool = False) -> None:
         now = self._loop.time()
         seconds = max(self._timeout_seconds, is_handshake * _HANDSHAKE_TIMEOUT_SECONDS)
         # The cost of a false alarm grows with the work that it repeats.
         seconds += get_confirmation_seconds(self._progress_time - self._start_time)
-        is_late = now - self._progress_time > self._paths.scale_timeout(seconds, now)
+        self._silence_seconds = now - self._progress_time
+        is_late = self._silence_seconds > self._paths.scale_timeout(seconds, now)
         if is_late and not self._stalled.is_set():
             self._paths.record_stall(self._path, now)
             self._stalled.set()

@@ -13,7 +13,7 @@ from typing import Any, cast
 
 from consentry.model.errors import ConsentryError, ErrorInfo, NotFoundError, UnavailableError
 from consentry.model.identity import NodeId, Roster
-from consentry.runtime.stalls import PathHealth, StallDetector
+from consentry.runtime.stalls import PROGRESS_INTERVAL_SECONDS, PathHealth, StallDetector
 from consentry.streams.sockets import (
     HANDSHAKE_TIMEOUT_SECONDS,
     configure_socket,
@@ -22,6 +22,7 @@ from consentry.streams.sockets import (
 )
 from consentry.transport.addresses import split_address
 from consentry.transport.resolution import connect_socket
+from consentry.workers.channel import Message
 from consentry.workers.config import EngineConfig
 from consentry.workers.handle import Worker
 from consentry.workers.messages import ReceivedStream
@@ -32,10 +33,6 @@ _SMALL_RECEIVER_COUNT = 2
 _STREAMS_PER_SMALL_RECEIVER = 16
 _STREAMS_PER_LARGE_RECEIVER = 8
 _IDLE_CONNECTIONS_PER_NODE = 8
-_PROGRESS_INTERVAL_SECONDS = 0.05
-# In a wave, thousands of streams wait at their owners for seconds.
-_PROGRESS_INTERVAL_SECONDS_MAX = 0.4
-_PROGRESS_INTERVAL_GROWTH = 1.25
 _PROBE_TIMEOUT_SECONDS = 3.0
 
 _PullReply = tuple[ReceivedStream | None, ErrorInfo | None]
@@ -52,7 +49,7 @@ class _Connection:
 
 
 class _PullMonitor:
-    """Polls the progress of one pull. One that ends within the first interval costs a timer."""
+    """Watches the progress of one pull. One that ends within the first interval costs a timer."""
 
     def __init__(
         self,
@@ -66,37 +63,40 @@ class _PullMonitor:
         self._receivers = receivers
         self._is_connecting = is_connecting
         self._on_progress = on_progress
-        self._polling: asyncio.TimerHandle | asyncio.Task[None] = (
-            asyncio.get_running_loop().call_later(_PROGRESS_INTERVAL_SECONDS, self._start_polling)
+        self._is_closed = False
+        self._watch: asyncio.TimerHandle | asyncio.Task[None] = (
+            asyncio.get_running_loop().call_later(PROGRESS_INTERVAL_SECONDS, self._start_watch)
         )
 
     def close(self) -> None:
-        self._polling.cancel()
+        self._is_closed = True
+        self._watch.cancel()
 
-    def _start_polling(self) -> None:
-        self._polling = asyncio.create_task(self._poll_receiver())
+    def _start_watch(self) -> None:
+        self._watch = asyncio.create_task(self._watch_stream())
 
-    async def _poll_receiver(self) -> None:
+    async def _watch_stream(self) -> None:
         while self.connection is None:
             if self._receivers.is_starting:
                 self._detector.restart_timeout()
             self._detector.check_timeout(is_handshake=not self._is_connecting())
-            await asyncio.sleep(_PROGRESS_INTERVAL_SECONDS)
-        previous_bytes, arguments = 0, (self.connection.connection_id,)
-        interval_seconds = _PROGRESS_INTERVAL_SECONDS
-        with contextlib.suppress(ConsentryError):  # The pull fails too
-            while (worker := self.connection.receiver.worker) is not None:
-                # The peer is judged only by an answer, so a hung receiver is not held against it.
-                reply = worker.call("streams.receiver:get_progress", arguments, tuple[int, int])
-                staged_bytes, received_bytes = await reply
-                self._on_progress(staged_bytes)
-                if received_bytes > previous_bytes:
-                    previous_bytes = received_bytes
-                    self._detector.record_progress()
-                else:
-                    self._detector.check_timeout()
-                await asyncio.sleep(min(interval_seconds, _PROGRESS_INTERVAL_SECONDS_MAX))
-                interval_seconds *= _PROGRESS_INTERVAL_GROWTH
+            await asyncio.sleep(PROGRESS_INTERVAL_SECONDS)
+        if (worker := self.connection.receiver.worker) is not None:
+            arguments = (self.connection.connection_id,)
+            with contextlib.suppress(ConsentryError):  # The pull fails too
+                await worker.subscribe(
+                    "streams.receiver:report_progress", arguments, self._handle_report
+                )
+
+    def _handle_report(self, message: Message) -> None:
+        if self._is_closed:
+            return
+        staged_bytes, silence_seconds = message.decode(tuple[int, float])
+        self._on_progress(staged_bytes)
+        if silence_seconds:
+            self._detector.record_silence(silence_seconds)
+        else:
+            self._detector.record_progress()
 
 
 class StreamClient:

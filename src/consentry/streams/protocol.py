@@ -115,6 +115,7 @@ class DataConnection(asyncio.BufferedProtocol):
         self.sink: SegmentSink | None = None  # Segments are refused while this is None
         self.closed: asyncio.Future[ConsentryError] = asyncio.get_running_loop().create_future()
         self.is_streaming = False
+        self.needs_heartbeats = False  # From a request until the last message of its answer
         self.digest = StreamDigest()  # Of the current stream
         self.received_bytes = 0
         self._is_inside_segment = False  # Of the output
@@ -161,7 +162,7 @@ class DataConnection(asyncio.BufferedProtocol):
 
     def write_heartbeat(self) -> None:
         """Does nothing while earlier bytes are waiting: they will be the sign of life."""
-        if self._is_writable and not self._is_inside_segment:
+        if self.needs_heartbeats and self._is_writable and not self._is_inside_segment:
             self.write_message(Heartbeat())
 
     def queue_message(self, message: WireMessage) -> None:
@@ -274,6 +275,9 @@ class ConnectionTable:
 
         self._connections[connection_id] = connection
         connection.closed.add_done_callback(remove)
+
+    def list_connections(self) -> list[DataConnection]:
+        return list(self._connections.values())
 
     def get(self, connection_id: int) -> DataConnection:
         if connection_id not in self._connections:

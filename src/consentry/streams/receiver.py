@@ -2,12 +2,14 @@
 
 import asyncio
 import socket
+from collections.abc import AsyncIterator
 
 from msgspec.structs import astuple
 
 from consentry.model.errors import ConsentryError, ErrorInfo, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.part_files import BLOCK_CHECKSUM_BYTES
+from consentry.runtime.stalls import HEARTBEAT_INTERVAL_SECONDS, PROGRESS_INTERVAL_SECONDS
 from consentry.streams import protocol as wire
 from consentry.streams.sockets import HANDSHAKE_TIMEOUT_SECONDS
 from consentry.streams.spool import Spool
@@ -58,11 +60,25 @@ async def connect(connection_id: int, tcp_socket: socket.socket, node: NodeId) -
     _connections.add(connection_id, connection)
 
 
-def get_progress(connection_id: int) -> tuple[int, int]:
-    """Return the staged and the received bytes of the stream in progress."""
+async def report_progress(connection_id: int) -> AsyncIterator[tuple[int, float]]:
+    """Yield the current stream's staged bytes, and the seconds since it received any byte.
+
+    A stream that receives only heartbeats yields nothing. Silence is counted in checks, so a delay
+    of this process adds nothing to it.
+    """
     connection = _connections.get(connection_id)
-    spools = connection.sink.spools if isinstance(connection.sink, _Staging) else []
-    return sum(spool.byte_count for spool in spools), connection.received_bytes
+    sink, interval_seconds = connection.sink, PROGRESS_INTERVAL_SECONDS
+    received_bytes, silence_seconds, report = 0, 0.0, (0, 0.0)
+    while isinstance(sink, _Staging) and sink is connection.sink and not connection.closed.done():
+        staged_bytes = sum(spool.byte_count for spool in sink.spools)
+        is_late = silence_seconds > 2 * HEARTBEAT_INTERVAL_SECONDS
+        if report != (report := (staged_bytes, silence_seconds if is_late else 0.0)):
+            yield report
+        await asyncio.sleep(interval_seconds)
+        has_received = received_bytes != (received_bytes := connection.received_bytes)
+        silence_seconds = 0.0 if has_received else silence_seconds + interval_seconds
+        if has_received:
+            interval_seconds = min(2 * interval_seconds, 2 * HEARTBEAT_INTERVAL_SECONDS)
 
 
 async def pull(

@@ -7,11 +7,14 @@ from collections.abc import AsyncIterator
 
 from consentry.model.errors import ErrorInfo, InvalidRequestError, UnavailableError
 from consentry.model.identity import NodeId
+from consentry.runtime.stalls import HEARTBEAT_INTERVAL_SECONDS
 from consentry.streams import protocol as wire
 from consentry.streams.sockets import HANDSHAKE_TIMEOUT_SECONDS, STALL_TIMEOUT_SECONDS
 from consentry.workers.checksums import read_segment
 from consentry.workers.interface import InputEstimate
 from consentry.workers.messages import Segment
+
+_HEARTBEATS_PER_CALL = 5
 
 _connections = wire.ConnectionTable()
 
@@ -47,12 +50,20 @@ async def read_requests(index: int) -> AsyncIterator[bytes]:
             await send_error(index, error.to_info())
             raise error
         connection.is_streaming, connection.digest = True, wire.StreamDigest()
+        connection.needs_heartbeats = True
         yield message.body
         await connection.wait_until_idle()
 
 
-def send_heartbeat(index: int) -> None:
-    _connections.get(index).write_heartbeat()
+async def send_heartbeats() -> None:
+    """Let each receiver tell a stream that waits in a queue from one that is lost.
+
+    The node repeats this call, so the heartbeats also stop if only the node hangs.
+    """
+    for _ in range(_HEARTBEATS_PER_CALL):
+        await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
+        for connection in _connections.list_connections():
+            connection.write_heartbeat()
 
 
 async def send_error(index: int, error: ErrorInfo) -> None:
@@ -78,6 +89,7 @@ async def send_trailer(index: int, estimates: tuple[InputEstimate, ...]) -> None
 async def _end_stream(
     connection: wire.DataConnection, message: wire.Trailer | wire.Failure
 ) -> None:
+    connection.needs_heartbeats = False
     connection.write_message(message)
     timer = asyncio.get_running_loop().call_later(
         STALL_TIMEOUT_SECONDS, connection.abort, "the receiver did not confirm the stream"

@@ -4,15 +4,18 @@ A bulk transfer into a node delays and drops the pings that reach it, but not wh
 """
 
 import asyncio
-from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import Protocol
 
 from consentry.transport import framing
-from consentry.transport.connection import Connection
 
 _TICK_SECONDS = 0.25
 _INTERVAL_PER_BUSY_SECOND = 0.125  # Half of the rate at which a watcher's ping interval grows
 _INTERVAL_SECONDS_MAX = 0.6
+
+
+class _Caller(Protocol):
+    def send_report(self, kind: int) -> None: ...
 
 
 @dataclass(slots=True)
@@ -25,17 +28,12 @@ class _BusyPeriod:
 class Heartbeats:
     """One timer for all connections, which runs only while a request is unanswered."""
 
-    def __init__(self, is_impaired: Callable[[], bool]) -> None:
-        self._is_impaired = is_impaired
+    def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
-        self._periods: dict[Connection, _BusyPeriod] = {}
+        self._periods: dict[_Caller, _BusyPeriod] = {}
         self._timer: asyncio.TimerHandle | None = None
 
-    def create_frame(self, kind: int) -> bytes:
-        """Return a pong or a heartbeat. A payload asks the caller to prefer another node."""
-        return framing.encode_frame(kind, payload=b"\x01" * self._is_impaired())
-
-    def add_request(self, connection: Connection, call_id: int) -> None:
+    def add_request(self, connection: _Caller, call_id: int) -> None:
         if (period := self._periods.get(connection)) is None:
             now = self._loop.time()
             period = self._periods[connection] = _BusyPeriod(now, now)
@@ -43,7 +41,7 @@ class Heartbeats:
         if self._timer is None:
             self._timer = self._loop.call_later(_TICK_SECONDS, self._send_heartbeats)
 
-    def record_response(self, connection: Connection, call_id: int) -> None:
+    def record_response(self, connection: _Caller, call_id: int) -> None:
         """`call_id` need not have been added."""
         if (period := self._periods.get(connection)) is None:
             return
@@ -63,5 +61,5 @@ class Heartbeats:
             # Rounded down to whole ticks, so that a gap is shorter than a silence's confirmation.
             if now - period.send_time >= max(interval - _TICK_SECONDS, 0.8 * _TICK_SECONDS):
                 period.send_time = now
-                connection.send(self.create_frame(framing.HEARTBEAT), is_urgent=True)
+                connection.send_report(framing.HEARTBEAT)
         self._timer = self._loop.call_later(_TICK_SECONDS, self._send_heartbeats)

@@ -8,7 +8,11 @@ from typing import Generic, TypeVar
 
 from consentry.model.errors import NotFoundError, UnavailableError
 from consentry.model.identity import NodeId
-from consentry.runtime.overload import confirm_silence, get_confirmation_seconds
+from consentry.runtime.overload import (
+    LASTING_SILENCE_SECONDS,
+    confirm_silence,
+    get_confirmation_seconds,
+)
 from consentry.runtime.tasks import wait_for_first
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Request, Transport
 
@@ -80,14 +84,21 @@ class _Hedge(Generic[ResultT]):
     async def _watch_node(self, node: NodeId) -> None:
         wait_until_suspected = partial(self._transport.wait_until_suspected, node)
         suspicion = confirm_silence(
-            wait_until_suspected, _RECHECK_TIMEOUT_SECONDS, self._silence_seconds_min
+            wait_until_suspected, _RECHECK_TIMEOUT_SECONDS, self._claim_silence_seconds
         )
         if self._wait_until_stalled is None:
             await suspicion
         else:
             await wait_for_first([suspicion, self._wait_until_stalled(node)])
         self._watch = self._watched_node = None
+        self._silence_seconds_min = 0.0  # Several nodes may share the fault.
         self.start_next_node()
+
+    def _claim_silence_seconds(self) -> float:
+        """Return how long a suspicion must last. Acting on it at once costs a token."""
+        if self._silence_seconds_min:
+            return self._silence_seconds_min
+        return 0.0 if self._transport.hedge_budget.take_token() else LASTING_SILENCE_SECONDS
 
     def _stop_watch(self) -> None:
         if self._watch is not None:
@@ -130,7 +141,7 @@ async def hedge(
     """Run `operation` on `nodes[0]`, and on each next node once the previous fails or is silent.
 
     A node also counts as silent while it reports that it is impaired, and once `wait_until_stalled`
-    returns for it.
+    returns for it. The first silence must last for `silence_seconds_min`.
 
     An operation on a silent node keeps running. The first result, or the first error other than
     `UnavailableError`, cancels the other operations without waiting for them. While only silent
@@ -139,6 +150,7 @@ async def hedge(
     """
     if not nodes:
         raise UnavailableError("there is no node to call")
+    transport.hedge_budget.record_operation()
     state = _Hedge(transport, nodes, operation, wait_until_stalled, silence_seconds_min)
     try:
         state.start_next_node()

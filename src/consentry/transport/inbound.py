@@ -10,6 +10,7 @@ from functools import partial
 
 from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.model.identity import NodeId
+from consentry.runtime.liveness import Health
 from consentry.transport import framing
 from consentry.transport.connection import BACKLOG_BYTES_MAX, Connection, configure_socket
 from consentry.transport.dispatch import Dispatcher, encode_message
@@ -32,11 +33,12 @@ class Server:
     """Accepts connections, and keeps at most one per peer and lane."""
 
     def __init__(
-        self, identity: TlsIdentity, dispatcher: Dispatcher, is_impaired: Callable[[], bool]
+        self, identity: TlsIdentity, dispatcher: Dispatcher, get_health: Callable[[], Health]
     ) -> None:
         self.identity = identity
         self.dispatcher = dispatcher
-        self.heartbeats = Heartbeats(is_impaired)
+        self.get_health = get_health
+        self.heartbeats = Heartbeats()
         self._loop = asyncio.get_running_loop()
         self._listeners: list[socket.socket] = []
         self._connection_ids = itertools.count(1)
@@ -125,7 +127,13 @@ class InboundConnection(Connection):
         self.lane: Lane | None = None  # Known after the hello frame
         self._server = server
         self._connection_id = connection_id
+        self._reported_health = Health.HEALTHY
         self._start_handshake(tcp_socket, context, None)
+
+    def send_report(self, kind: int) -> None:
+        """Send a pong or a heartbeat, whose payload is this node's `Health`."""
+        self._reported_health = health = self._server.get_health()
+        self.send(framing.encode_frame(kind, payload=bytes([health])), is_urgent=True)
 
     def _authenticate_peer(self, tls: ssl.SSLObject) -> None:
         self.peer = Peer(self._server.identity.authenticate(tls), self._connection_id)
@@ -155,7 +163,7 @@ class InboundConnection(Connection):
                     if is_pending and request.lane is Lane.NORMAL:
                         self._server.heartbeats.add_request(self, call_id)
             elif kind == framing.PING:
-                self.send(self._server.heartbeats.create_frame(framing.PONG), is_urgent=True)
+                self.send_report(framing.PONG)
             else:
                 raise ProtocolError(f"unexpected frame kind {kind} from a client")
         if self.backlog_bytes > 2 * BACKLOG_BYTES_MAX:
@@ -163,6 +171,9 @@ class InboundConnection(Connection):
 
     def _respond(self, call_id: int, is_urgent: bool, outcome: object) -> None:
         self._server.heartbeats.record_response(self, call_id)
+        # A caller that receives responses sends no ping.
+        if self.lane is Lane.NORMAL and self._server.get_health() is not self._reported_health:
+            self.send_report(framing.HEARTBEAT)
         try:
             if isinstance(outcome, ConsentryError):
                 frame = _encode_error(call_id, outcome)

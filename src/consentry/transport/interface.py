@@ -7,6 +7,7 @@ from typing import Any, ClassVar, Generic, Protocol, TypeVar
 
 from consentry.model.encoding import Tagged
 from consentry.model.identity import MemberInfo, NodeId
+from consentry.runtime.overload import HedgeBudget
 
 ResponseT = TypeVar("ResponseT")
 RequestT = TypeVar("RequestT", bound="Request[Any]")
@@ -43,6 +44,8 @@ class Peer:
 
 
 class Transport(Protocol):
+    hedge_budget: HedgeBudget
+
     def register(
         self,
         request_type: type[RequestT],
@@ -71,7 +74,7 @@ class Transport(Protocol):
         """Start opening the connection that a later call on `lane` needs, unless it is open."""
 
     def rank_nodes(self, member: str, affinity: str | None = None) -> list[NodeId]:
-        """Return the nodes of `member` in order of preference, with suspected nodes last.
+        """Return the nodes of `member` in order of preference: healthy, busy, suspected.
 
         Without `affinity` the order is stable for this node, and starts with the local node for the
         local member. With it, every caller computes the same order.

@@ -11,8 +11,10 @@ from typing import Any
 
 from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.model.identity import MemberInfo, NodeId, Roster
-from consentry.runtime.cpu import StarvationMeter
-from consentry.runtime.liveness import LoadEstimate
+from consentry.runtime.cpu import SchedulingMeter
+from consentry.runtime.isolation import IsolationDetector
+from consentry.runtime.liveness import FailureDetector, Health, LoadEstimate
+from consentry.runtime.overload import HedgeBudget
 from consentry.transport.dispatch import Dispatcher, Handler
 from consentry.transport.handshakes import HandshakeThreads
 from consentry.transport.inbound import Server
@@ -23,7 +25,8 @@ from consentry.transport.tls import TlsIdentity
 
 _LOCAL_CONNECTION_ID = 0
 _WITNESS_COUNT = 3
-_ISOLATION_CHECK_SECONDS = 0.1
+_HEALTH_CHECK_SECONDS = 0.1
+_ISOLATION_SECONDS_MIN = 3.0  # A connection that works briefly must not abort a takeover.
 
 
 class TlsTransport:
@@ -35,9 +38,9 @@ class TlsTransport:
         self._identity = identity
         self._loop = asyncio.get_running_loop()
         self._dispatcher = Dispatcher(node.member)
-        self._starvation = StarvationMeter()
+        self._scheduling = SchedulingMeter()
         self.is_ledger_impaired: Callable[[], bool] = bool
-        self._server = Server(identity, self._dispatcher, self.is_impaired)
+        self._server = Server(identity, self._dispatcher, self._get_health)
         self._local_peer = Peer(node, _LOCAL_CONNECTION_ID)
         self._local_calls = PendingCalls(node)
         self._links: dict[NodeId, Link] = {}
@@ -47,8 +50,10 @@ class TlsTransport:
         self._handshakes = HandshakeThreads()
         self._members = self._get_members()
         self._is_closed = False
-        self._is_isolated = False
-        self._isolation_check_time = 0.0
+        self._isolation = IsolationDetector(self._list_witnesses, self._load)
+        self._health = Health.HEALTHY
+        self._health_check_time = 0.0
+        self.hedge_budget = HedgeBudget()
         roster.add_listener(self._apply_roster)
 
     def register(self, request_type: type[Request[Any]], handler: Handler) -> None:
@@ -61,6 +66,8 @@ class TlsTransport:
     def close(self) -> None:
         self._is_closed = True
         self._server.close()
+        self._scheduling.close()
+        self._isolation.close()
         self._dispatcher.cancel_handlers()
         self._local_calls.fail_all("the node is stopping")
         while self._links:
@@ -121,7 +128,10 @@ class TlsTransport:
         else:  # Spreads the callers of a member evenly over its nodes
             offset = self._node.index + zlib.crc32(self._node.member.encode())
         offset %= len(nodes)
-        return sorted(nodes[offset:] + nodes[:offset], key=self.is_suspected)
+        return sorted(nodes[offset:] + nodes[:offset], key=self._get_rank)
+
+    def _get_rank(self, node: NodeId) -> tuple[bool, bool]:
+        return self.is_suspected(node), node in self._links and self._links[node].detector.is_busy
 
     def is_suspected(self, node: NodeId) -> bool:
         link = self._links.get(node)
@@ -154,13 +164,15 @@ class TlsTransport:
         return all(verdicts)
 
     def is_impaired(self) -> bool:
-        """Return whether this node is starved, isolated, or lacks a working ledger."""
-        if (now := monotonic()) - self._isolation_check_time > _ISOLATION_CHECK_SECONDS:
-            self._isolation_check_time = now
-            is_doubtful = self._is_isolated or self._load.silences.get_timeout_factor(now) > 1
-            witnesses = self._list_witnesses() if is_doubtful else []
-            self._is_isolated = len(witnesses) > 1 and self.are_unreachable(witnesses)
-        return self._starvation.is_starved() or self._is_isolated or self.is_ledger_impaired()
+        """Return whether this node is slow, isolated, or lacks a working ledger."""
+        return self._get_health() is Health.IMPAIRED
+
+    def _get_health(self) -> Health:
+        if (now := monotonic()) - self._health_check_time > _HEALTH_CHECK_SECONDS:
+            self._health_check_time = now
+            is_cut_off = self._isolation.is_isolated() or self.is_ledger_impaired()
+            self._health = Health.IMPAIRED if is_cut_off else self._scheduling.get_health()
+        return self._health
 
     def reset_deliveries(self, node: NodeId) -> None:
         reason = "deliveries were reset"
@@ -168,14 +180,14 @@ class TlsTransport:
         if (link := self._links.get(node)) is not None:
             link.abort(reason, Lane.DELIVERY)
 
-    def _list_witnesses(self) -> list[NodeId]:
+    def _list_witnesses(self) -> list[FailureDetector]:
         """Return one node of each of a few other members, the most recently heard first."""
         nodes = sorted(self._links, key=lambda node: -self._links[node].detector.receive_time)
         witnesses: dict[str, NodeId] = {}
         for node in [*nodes, *(NodeId(member, 0) for member in self._members)]:
             if node.member != self._node.member:
                 witnesses.setdefault(node.member, node)
-        return [*witnesses.values()][:_WITNESS_COUNT]
+        return [self._get_link(node).detector for node in [*witnesses.values()][:_WITNESS_COUNT]]
 
     def _get_link(self, node: NodeId) -> Link:
         link = self._links.get(node)

@@ -18,7 +18,7 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import NodeId
-from consentry.runtime.liveness import FailureDetector, LoadEstimate
+from consentry.runtime.liveness import FailureDetector, Health, LoadEstimate
 from consentry.transport import framing
 from consentry.transport.addresses import split_address
 from consentry.transport.connection import BACKLOG_BYTES_MAX, Connection, configure_socket
@@ -163,9 +163,9 @@ class OutboundConnection(Connection):
                 calls.finish(call_id, _decode_error(payload))
             elif kind == framing.PONG:
                 self._detector.record_pong()
-                self._detector.record_report(is_impaired=bool(payload))
+                self._detector.record_report(Health(min(int.from_bytes(payload), Health.IMPAIRED)))
             elif kind == framing.HEARTBEAT:
-                self._detector.record_report(is_impaired=bool(payload))
+                self._detector.record_report(Health(min(int.from_bytes(payload), Health.IMPAIRED)))
             else:
                 raise ProtocolError(f"unexpected frame kind {kind} from a server")
 

@@ -13,8 +13,7 @@ from dataclasses import dataclass
 from consentry.workers.handle import Worker
 from consentry.workers.linux import get_process_cpu_seconds, list_thread_states
 
-_CHECK_INTERVAL_SECONDS = 0.05
-_STOPPED_SECONDS_MAX = 0.2
+_CHECK_INTERVAL_SECONDS = 0.2
 _PING_DELAY_SECONDS = 0.5
 # In one system call, such as a read from a hung volume. Other roles sync large files.
 _BLOCKED_SECONDS_MAX = {
@@ -80,7 +79,7 @@ def _is_hung(worker: Worker, observation: _Observation) -> bool:
         observation.cpu_seconds, observation.idle_seconds = cpu_seconds, 0.0
         return False
     observation.idle_seconds += _CHECK_INTERVAL_SECONDS
-    if observation.idle_seconds >= _STOPPED_SECONDS_MAX and is_stopped(worker.process_id):
+    if is_stopped(worker.process_id):
         return True
     if worker.is_concurrent and observation.idle_seconds >= _PING_DELAY_SECONDS:
         # It may be waiting for a peer. If so, its answer takes CPU time.

@@ -12,7 +12,6 @@ from tests.support.alliances import (
     create_policy,
     create_purpose,
     list_releases,
-    suppress_false_suspicions,
     wait_for_review,
     wait_until,
 )
@@ -22,8 +21,7 @@ REVIEW_ALL = {"rules": []}
 
 @pytest.fixture(scope="module")
 def alliance(create_module_alliance):
-    with suppress_false_suspicions():
-        return create_module_alliance(bank_count=5, nodes_per_bank=3, policy=create_policy())
+    return create_module_alliance(bank_count=5, nodes_per_bank=3, policy=create_policy())
 
 
 def test_rule_approval_delivers_pooled_result_and_logs_releases(alliance, analyst, pooled):

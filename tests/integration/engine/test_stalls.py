@@ -1,6 +1,7 @@
 """Hung workers and stalled streams, with real processes and sockets."""
 
 import asyncio
+from unittest import mock
 
 import psutil
 import pytest
@@ -8,6 +9,7 @@ import uvloop
 
 from consentry.model.encoding import encode
 from consentry.model.errors import UnavailableError
+from consentry.workers.handle import Worker
 from tests.support.engine import (
     create_scan,
     open_workspace,
@@ -107,12 +109,36 @@ def test_stream_that_waits_at_its_owner_does_not_stall(run_scenario):
             assert stall.cancel()
 
 
+def test_waiting_streams_cause_few_worker_messages(run_scenario):
+    @run_scenario()
+    async def _(escrow, owner):
+        may_send, requests = asyncio.Event(), []
+
+        async def send_on_event(stream, request):
+            requests.append(request)
+            await may_send.wait()
+            await send_requested_scan(stream, request)
+
+        owner.engine.serve_streams(send_on_event)
+        async with open_workspace(escrow) as workspace:
+            pulls = asyncio.gather(*(workspace.pull(owner.node, REQUEST) for _ in range(20)))
+            await wait_until(lambda: len(requests) == 20)
+            await asyncio.sleep(0.3)
+            with mock.patch.object(Worker, "call", autospec=True, side_effect=Worker.call) as call:
+                await asyncio.sleep(1.0)
+            may_send.set()
+            await pulls
+            assert call.call_count < 20
+
+
 def test_stopped_sender_stalls_its_path_until_a_probe_succeeds(run_scenario, list_workers):
     @run_scenario()
     async def _(escrow, owner):
         async with open_workspace(escrow) as workspace, asyncio.timeout(TIMEOUT_SECONDS):
             await workspace.pull(owner.node, REQUEST)
             (sender,) = list_workers("sender")
+            (worker,) = owner.engine._server.senders.get_workers()
+            await wait_until(lambda: not worker.is_busy)  # The watchdog would replace it first.
             sender.suspend()
             stalled = asyncio.Event()
             pull = asyncio.create_task(workspace.pull(owner.node, REQUEST, stalled=stalled))

@@ -10,7 +10,6 @@ from tests.support.alliances import (
     create_contract,
     create_policy,
     list_releases,
-    suppress_false_suspicions,
     wait_until,
 )
 
@@ -27,8 +26,7 @@ WATCHLIST_SQL = """
 @pytest.fixture(scope="module")
 def alliance(create_module_alliance):
     policy = create_policy(rules=[RULE])
-    with suppress_false_suspicions():
-        return create_module_alliance(bank_count=4, policy=policy, synthetic_row_count=20_000)
+    return create_module_alliance(bank_count=4, policy=policy, synthetic_row_count=20_000)
 
 
 def create_key_contract(predicate="", **fields):

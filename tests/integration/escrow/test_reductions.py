@@ -14,7 +14,6 @@ from tests.support.alliances import (
     create_contract,
     create_policy,
     list_releases,
-    suppress_false_suspicions,
     wait_until,
 )
 
@@ -50,8 +49,7 @@ def get_payee(payment_id):
 
 @pytest.fixture(scope="module")
 def alliance(create_module_alliance):
-    with suppress_false_suspicions():
-        alliance = create_module_alliance(bank_count=4, policy=create_policy(rules=RULES))
+    alliance = create_module_alliance(bank_count=4, policy=create_policy(rules=RULES))
     for index, owner in enumerate(OWNERS):
         admin, ids = alliance.connect(owner, "admin"), ALL_IDS[index * ROW_COUNT :][:ROW_COUNT]
         for form, format_id in ID_FORMS.items():

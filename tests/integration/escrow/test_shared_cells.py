@@ -17,7 +17,6 @@ from tests.support.alliances import (
     create_contract,
     create_policy,
     list_releases,
-    suppress_false_suspicions,
     wait_until,
 )
 
@@ -38,14 +37,13 @@ FROM payments a JOIN payments b ON b.id = a.payee WHERE a.id >= 0 {} GROUP BY 1 
 
 @pytest.fixture(scope="module")
 def alliance(create_module_alliance):
-    with suppress_false_suspicions():
-        alliance = create_module_alliance(
-            bank_count=3,
-            nodes_per_bank=3,
-            policy=create_policy(),
-            synthetic_row_count=0,
-            node_partition_bytes=8 << 20,
-        )
+    alliance = create_module_alliance(
+        bank_count=3,
+        nodes_per_bank=3,
+        policy=create_policy(),
+        synthetic_row_count=0,
+        node_partition_bytes=8 << 20,
+    )
     for owner in OWNERS:
         apply_as_both_officers(alliance, owner, create_policy(retained_inputs=[RETENTION]))
     return alliance

@@ -34,10 +34,10 @@ def cut_links(world, machine, members):
     world.network.report_change()
 
 
-async def submit_at_node(workload, machine):
+async def submit_at_node(workload, machine, idempotency_key="key"):
     gateway = machine.services.gateway
     return await machine.process.create_task(
-        gateway.submit(ANALYST, workload.create_draft(), "key")
+        gateway.submit(ANALYST, workload.create_draft(), idempotency_key)
     )
 
 

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from consentry.model.errors import ConsentryError, UnavailableError
+from consentry.runtime.overload import HedgeBudget
 from consentry.transport.dispatch import Dispatcher, decode_response, encode_message
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Lane, Peer
 from tests.support.simulator.loop import NO_PROCESS
@@ -167,6 +168,7 @@ class SimulatedTransport:
         self._network = network
         self._roster = environment.roster
         self._silence_times = {}
+        self.hedge_budget = HedgeBudget()
         network.transports[self.node] = self
 
     def register(self, request_type, handler):

@@ -8,10 +8,11 @@ import pytest
 from consentry.escrow.fetch.stream_hedging import pull_from_replicas
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
+from consentry.runtime.overload import HedgeBudget
 from tests.support.simulator.runner import run_simulation
 
 RESOURCES = SimpleNamespace(
-    transport=SimpleNamespace(is_suspected=lambda node: False),
+    transport=SimpleNamespace(hedge_budget=HedgeBudget(), is_suspected=lambda node: False),
     engine=SimpleNamespace(is_path_stalled=lambda node: False),
 )
 

@@ -8,6 +8,7 @@ import pytest
 
 from consentry.escrow.fetch import stream_hedging
 from consentry.model.identity import NodeId
+from consentry.runtime.overload import HedgeBudget
 
 NODES = [NodeId("bank", index) for index in range(5)]
 
@@ -20,6 +21,7 @@ def test_only_lagging_part_ranges_start_on_the_next_replica(
 ):
     monkeypatch.setattr(stream_hedging, "_LAG_SECONDS", 0.05)
     transport = SimpleNamespace(
+        hedge_budget=HedgeBudget(),
         is_suspected=lambda node: False,
         wait_until_suspected=lambda node: asyncio.Event().wait(),
         are_unreachable=lambda nodes, seconds: False,

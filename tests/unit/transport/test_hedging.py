@@ -1,11 +1,14 @@
 import asyncio
 from collections import defaultdict
+from types import SimpleNamespace
 
 import pytest
 
 from consentry.model.errors import ConflictError, UnavailableError
 from consentry.model.identity import NodeId
+from consentry.runtime.overload import LASTING_SILENCE_SECONDS, HedgeBudget
 from consentry.transport.hedging import WATCH_DELAY_SECONDS, hedge
+from tests.support.simulator.runner import run_simulation
 from tests.support.transport import run_async, wait_until
 
 NODES = [NodeId("bank", index) for index in range(3)]
@@ -15,6 +18,7 @@ class ScriptedNodes:
     """The test decides when each node's operation ends, and when the node is silent."""
 
     def __init__(self, **options):
+        self.hedge_budget = HedgeBudget()
         self.operations = []
         self.started_nodes = []
         self.silences = defaultdict(asyncio.Event)
@@ -131,3 +135,20 @@ async def test_cancellation_reaches_every_operation():
     nodes.result.cancel()
     await asyncio.wait([nodes.result])
     assert [operation.cancelled() for operation in nodes.operations] == [True, True]
+
+
+@pytest.mark.parametrize(
+    ("silence_seconds", "expected_count"), [(0.2, 9), (LASTING_SILENCE_SECONDS + 0.1, 100)]
+)
+def test_budget_limits_only_the_hedges_of_brief_silences(silence_seconds, expected_count):
+    async def call_node(node):
+        await asyncio.sleep(silence_seconds * (node == NODES[0]))
+        return node.index
+
+    async def count_hedges():
+        transport = SimpleNamespace(
+            hedge_budget=HedgeBudget(), wait_until_suspected=lambda node: asyncio.sleep(0)
+        )
+        return sum([await hedge(transport, NODES, call_node) for _ in range(100)])
+
+    assert run_simulation(count_hedges()) == expected_count

@@ -2,12 +2,12 @@ import asyncio
 import socket
 import time
 from collections import Counter
-from contextlib import suppress
-from unittest import mock
+
+import pytest
 
 from consentry.model.identity import NodeId
 from consentry.runtime import liveness
-from consentry.runtime.liveness import FailureDetector, LoadEstimate
+from consentry.runtime.liveness import FailureDetector, Health, LoadEstimate
 from consentry.transport.hedging import call_member, hedge
 from tests.support.transport import Block, Echo, Network, run_async, wait_until
 
@@ -125,14 +125,6 @@ async def test_call_member_avoids_a_paused_node_and_a_stopped_one_until_they_ret
         await wait_until(lambda: client.rank_nodes("bank") == order)
 
 
-async def trigger_suspicion(detector):
-    """Only a new watch with little slack times out between two heartbeats. Loop lag adds slack."""
-    with mock.patch.object(detector, "_get_scaled_slack", return_value=liveness.MIN_SLACK_SECONDS):
-        while True:
-            with suppress(TimeoutError):
-                return await asyncio.wait_for(detector.wait_until_silent(), 1)
-
-
 @run_async
 async def test_long_request_is_not_repeated_while_pings_are_lost(tmp_path, monkeypatch):
     """A bulk transfer saturates the link into the serving node."""
@@ -146,8 +138,7 @@ async def test_long_request_is_not_repeated_while_pings_are_lost(tmp_path, monke
         call = asyncio.create_task(operation)
         await asyncio.sleep(2)
         monkeypatch.setattr(client._links[node].detector, "_send_ping", lambda: None)
-        # A new watch, as of a short call, still raises an alarm.
-        await trigger_suspicion(client._links[node].detector)
+        client._links[node].detector.record_failure()  # A false alarm, which a heartbeat ends
         await asyncio.sleep(3)
         assert network.blocked_count == 1
         network.unblocked.set_result(None)
@@ -189,10 +180,10 @@ async def test_impaired_peer_is_suspected_but_not_silent():
         silence = asyncio.create_task(peer.detector.wait_until_silent())
         suspicion = asyncio.create_task(peer.detector.wait_until_silent(includes_impairment=True))
         await wait_until(lambda: peer.ping_count)
-        peer.detector.record_report(is_impaired=True)
+        peer.detector.record_report(Health.IMPAIRED)
         await suspicion
         assert silence.cancel()
-        peer.detector.record_report(is_impaired=False)
+        peer.detector.record_report(Health.HEALTHY)
         assert not peer.detector.is_impaired
 
 
@@ -201,5 +192,28 @@ async def test_impairment_of_many_peers_is_taken_for_load():
     load = LoadEstimate()
     detectors = [FailureDetector(lambda: None, load) for _ in range(5)]
     for detector in detectors * 2:
-        detector.record_report(is_impaired=True)
+        detector.record_report(Health.IMPAIRED)
     assert not any(detector.is_impaired for detector in detectors)
+
+
+@pytest.mark.parametrize(("health", "expected_count"), [(Health.BUSY, 1), (Health.IMPAIRED, 2)])
+@run_async
+async def test_busy_node_is_avoided_but_only_an_impaired_one_is_hedged(
+    tmp_path, health, expected_count
+):
+    with Network(tmp_path) as network:
+        (client_node,) = network.add_member("client")
+        network.add_member("bank", 3)
+        client = network.start_node(client_node)
+        nodes = client.rank_nodes("bank")
+        first, *_ = map(network.start_node, nodes)
+        first._scheduling.get_health = lambda: health
+        await client.call(nodes[0], Echo())
+        assert client.rank_nodes("bank") == [*nodes[1:], nodes[0]]
+        operation = hedge(client, nodes, lambda node: client.call(node, Block(), 60))
+        call = asyncio.create_task(operation)
+        await wait_until(lambda: network.blocked_count == expected_count)
+        await asyncio.sleep(0.6)
+        assert network.blocked_count == expected_count
+        network.unblocked.set_result(None)
+        await call

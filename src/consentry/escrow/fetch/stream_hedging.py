@@ -7,6 +7,7 @@ from typing import NoReturn, TypeVar
 from consentry.consent.resources import Resources
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
+from consentry.runtime.overload import LASTING_SILENCE_SECONDS
 from consentry.runtime.tasks import gather_or_cancel, wait_for_first
 from consentry.transport.hedging import hedge, wait_until_unreachable
 
@@ -53,7 +54,8 @@ async def pull_from_replicas(
 
     With `is_spooled`, the first of `nodes` has the rows ready, and any other would have to scan a
     whole part range. It is then always asked first, and a late ping does not count against it.
-    Once `lagging` is set, the second node starts even if the first makes progress.
+    Once `lagging` is set, the second node starts even if the first makes progress, within the
+    hedge budget.
     """
     transport, member = resources.transport, nodes[0].member
     stalls = {node: asyncio.Event() for node in nodes}
@@ -69,6 +71,8 @@ async def pull_from_replicas(
     async def wait_until_stalled(node: NodeId) -> None:
         events = [stalls[node], lagging] if lagging and node == ranked[0] else [stalls[node]]
         await wait_for_first([event.wait() for event in events])
+        if not (stalls[node].is_set() or transport.hedge_budget.take_token()):
+            await stalls[node].wait()
         has_stalled.set()
 
     async def wait_for_total_stall() -> None:
@@ -87,7 +91,7 @@ async def pull_from_replicas(
         raise UnavailableError(f"no node of {member} delivers the stream")
 
     ranked = nodes if is_spooled else _rank_nodes(resources, nodes, offset)
-    silence_seconds = is_spooled * _SPOOL_SILENCE_SECONDS
+    silence_seconds = _SPOOL_SILENCE_SECONDS if is_spooled else LASTING_SILENCE_SECONDS
     pulling = hedge(transport, ranked, pull_from_node, wait_until_stalled, silence_seconds)
     return await wait_for_first([pulling, watch_member()])
 

@@ -23,7 +23,6 @@ from consentry.owner.scan.bucket_spools import BucketSpools
 from consentry.owner.scan.scanners import Scanners
 from consentry.owner.scan.transfer import LINK_CAPACITY, LinkWriter, Transfer
 from consentry.runtime.priority import Priority, PrioritySemaphore
-from consentry.runtime.stalls import HEARTBEAT_INTERVAL_SECONDS
 from consentry.runtime.tasks import wait_for_first
 from consentry.streams.sockets import (
     STALL_TIMEOUT_SECONDS,
@@ -69,10 +68,8 @@ class Stream:
         self._byte_counts: Counter[int] = Counter()
         self._has_one_release = False
         self._answer: asyncio.Task[None] | None = None
-        self._is_ending = False
         # Completes with whether the connection can carry another stream.
         self.finished: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
-        self._schedule_heartbeat()
 
     def get_byte_count(self, input_index: int) -> int:
         counts = self._byte_counts
@@ -129,17 +126,6 @@ class Stream:
             if self._answer is not None:
                 self._answer.cancel()
 
-    def _schedule_heartbeat(self) -> None:
-        asyncio.get_running_loop().call_later(HEARTBEAT_INTERVAL_SECONDS, self._send_heartbeat)
-
-    def _send_heartbeat(self) -> None:
-        """Let the receiver tell a stream that waits in a queue from one that is lost."""
-        if not (self.finished.done() or self._is_ending):
-            self._worker.call(
-                "streams.sender:send_heartbeat", (self._connection.index,), None
-            ).cancel()
-            self._schedule_heartbeat()
-
     async def _run_answer(self, answer: Coroutine[None, None, None]) -> None:
         if self._answer is not None or self.finished.done():
             answer.close()
@@ -179,7 +165,6 @@ class Stream:
         return self._worker.call("streams.sender:send_segment", arguments, None)
 
     async def _end_stream(self, function: str, argument: object) -> None:
-        self._is_ending = True
         await self._worker.call(function, (self._connection.index, argument), None)
         if not self.finished.done():
             self.finished.set_result(True)
@@ -200,6 +185,7 @@ class StreamServer:
         self._handshakes: set[int] = set()  # The indexes of unauthenticated connections
         self._indexes = itertools.count()
         self._stream_count = 0
+        self._heartbeat_workers: set[Worker] = set()
         self._tasks: set[asyncio.Task[None]] = set()
 
     def start(self, host: str, port: int) -> int:
@@ -287,6 +273,9 @@ class StreamServer:
                     return
                 stream = Stream(self, connection, worker)
                 self._start_task(self._handle_request(stream, request.decode(bytes)))
+                if worker not in self._heartbeat_workers:
+                    self._heartbeat_workers.add(worker)
+                    self._start_task(self._send_heartbeats(worker))
                 try:
                     # The end of `reading` shows a reset while the stream waits for its scans.
                     ends: list[asyncio.Future[Any]] = [stream.finished, reading]
@@ -298,6 +287,12 @@ class StreamServer:
         finally:
             if not reading.cancel() and not reading.cancelled():
                 reading.result()
+
+    async def _send_heartbeats(self, worker: Worker) -> None:
+        with contextlib.suppress(UnavailableError):  # Its streams fail too.
+            while self._stream_count:
+                await worker.call("streams.sender:send_heartbeats", (), None)
+        self._heartbeat_workers.remove(worker)
 
     async def _handle_request(self, stream: Stream, request: bytes) -> None:
         error: ConsentryError = UnavailableError("the owner sent no stream")

@@ -1,0 +1,40 @@
+# Load is not a fault
+
+## The problem
+
+On a saturated machine without any fault, a wave of 100 analyses ran up to 188 final jobs. A node whose timers were late reported
+that it was impaired, and callers then repeated its drivers, jobs and streams elsewhere. Waiting also cost CPU time: each queued
+stream caused five calls a second to its sender, and two or three to its receiver.
+
+Counters in the nodes attributed the hedges of one wave. Of about 210, 114 followed a report of impairment, and every such
+report came from late timers. About 35 followed a late pong. No worker was taken for hung, and no ledger lost its majority.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Is a late node slow or loaded? | The kernel's run queue delay, from `schedstat`. Lateness that it explains is *busy*, which only ranks the node later. The rest is *impaired* | Never reporting lateness: a throttled node would not be avoided. Comparing a node with its peers: the preferred node of a busy owner is an outlier too |
+| When is a stream, job or driver repeated? | After 0.5 s of continuous silence | Cancelling the loser: its owners have already released their rows |
+| When is a cheap call repeated? | At once, within a budget of 2% of the operations; otherwise after 0.5 s | A budget for all hedges: one real fault needs a hedge for every call in flight |
+| Is a stream lost or queued? | The sender writes all heartbeats, for a second per call from its node. The receiver reports only rows and silence | One heartbeat per peer: it misses one dropped connection. A growing interval: a heartbeat's constant timing is a documented guarantee |
+| When is a peer pinged? | After 0.4 s without any frame. Its heartbeats come sooner, and a change of health precedes its next response | |
+
+The rejected options were not built. The watchdog now samples every 0.2 s instead of 0.05 s.
+
+## Wrong guesses
+
+- Fewer pings seemed harmless. But a node learned that it was isolated only after three silences, and checked that only when pinged.
+  With a `half_connected` gateway, whose new connections work briefly, the verdict alternated, and single analyses took 7 and 13 s.
+  A node now checks on a timer after any silence, and stays isolated until it has had contact for 1.5 s.
+- The simulator's test of brief pauses first repeated jobs for another reason: its blob store fails at once if two of three nodes are paused.
+
+## Results
+
+`python -m bench.reference local --scale 0.02 --id-form iban --banks 10 --wave 80 --fault-share 0`, on 5 cores of a shared machine.
+Each row is one run, and all results were checked. The background load adds up to one final job.
+
+| Version | CPU seconds | p50; slowest | Drivers | Final jobs | Streams | Pings | Worker calls for progress |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Before | 221 | 34.8; 48.0 s | 117 | 89 for 80 runs | 1,407 | 12,692 | 43,702 |
+| Busy nodes, lasting silences, the budget and fewer pings | 175 | 26.0; 37.3 s | 86 | 80 for 80 | 1,225 | 7,134 | 30,743 |
+| Also pushed progress and the slower watchdog | 160 | 24.3; 34.4 s | 86 | 81 for 81 | 1,222 | 6,767 | 2,204 |
