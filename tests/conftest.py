@@ -8,6 +8,8 @@ from contextlib import ExitStack, contextmanager
 
 import pytest
 
+from consentry.model.thresholds import get_thresholds, set_thresholds
+
 # What CI cannot install. With `CI` set, a test that is skipped for any other reason fails.
 ALLOWED_SKIP_REASONS = (
     "200 nodes need at least 8 cores",
@@ -34,6 +36,13 @@ def pytest_runtest_makereport():
 @pytest.hookimpl(wrapper=True)
 def pytest_make_collect_report():
     return fail_unlisted_skip((yield))
+
+
+@pytest.fixture(autouse=True)
+def restore_thresholds():
+    thresholds = get_thresholds()
+    yield
+    set_thresholds(thresholds)
 
 
 @contextmanager

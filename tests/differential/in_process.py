@@ -39,6 +39,7 @@ from tests.differential.reference import is_value_error
 from tests.differential.stages import StageRunner
 from tests.support.engine import create_part_files, describe_part
 from tests.support.planner.stage_execution import plan_stages
+from tests.support.thresholds import override_thresholds
 
 _MEMORY_BYTES = 1 << 30
 _FRAGMENT_BYTE_COUNTS = ([1 << 34], [1 << 34, 1 << 29, 1 << 22, 1 << 10])  # One list per plan
@@ -55,7 +56,7 @@ class InProcessTarget:
     def __init__(self, directory):
         compute._spill_directory, compute._thread_count_max = directory / "spill", 2
         compute._spill_directory.mkdir()
-        compute._SINGLE_THREAD_ROW_COUNT_MAX = 5000  # So that the large tables get two threads
+        override_thresholds(single_thread_row_count_max=5000)  # The large tables get two threads.
         self._parts, self._columns = {}, {}
         self._files = ExitStack()
 

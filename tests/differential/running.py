@@ -1,11 +1,8 @@
 """Runs contracts on a running alliance, through the Python client."""
 
-import os
 import uuid
 from contextlib import contextmanager
-from itertools import product
 from pathlib import Path
-from unittest import mock
 
 import duckdb
 
@@ -18,24 +15,31 @@ from tests.differential.flows import Flow, Run
 from tests.differential.in_process import InProcessTarget, describe_table
 from tests.support.alliances import create_policy, list_releases, wait_until
 from tests.support.engine import describe_part
+from tests.support.thresholds import LOW_THRESHOLDS
 
-_ESCROW = "bank_04"
+ESCROW = "bank_04"
+STAGED_ESCROW = "bank_02"
 # Escrows that divide most inputs from small and from large tables into buckets
-_PARTITION_BYTES = {"bank_02": 800, "bank_03": 60_000}
+_PARTITION_BYTES = {STAGED_ESCROW: 800, "bank_03": 60_000}
 _LARGE_PART_BYTES = 50_000
+GROUP_SIZES = {"limited": 2, "unreachably_limited": 100_000}  # By table
 _RULE = {"name": "all", "when": "true", "action": "approve", "allow_join_keys": True}
+_POLICY_FIELDS = {
+    "rules": [_RULE],
+    "tables": {table: {"min_group_size": size} for table, size in GROUP_SIZES.items()},
+    "intended_names": list(GROUP_SIZES),
+}
 # Runs of this purpose use what earlier queries left in the escrow. Others get fresh releases.
-_RETAINED_PURPOSE = "retained_comparison"
+RETAINED_PURPOSE = "retained_comparison"
 _RETENTION = {
     "table": "*",
     "columns": ["*"],
     "escrows": ["*"],
-    "purposes": [_RETAINED_PURPOSE],
+    "purposes": [RETAINED_PURPOSE],
     "retention": "1h",
 }
 _TIMEOUT_SECONDS = 60
-_HOOK_DIRECTORY = Path(__file__).with_name("node_hooks")
-_SCALED_NODE_COUNT = 3  # Per bank. Each file is also loaded as this many parts
+SCALED_NODE_COUNT = 3  # Per bank. Each file is also loaded as this many parts
 
 
 @contextmanager
@@ -43,28 +47,32 @@ def run_alliance(directory, is_scaled=False):
     """With `is_scaled`, tables have estimates, part ranges, cached scans and sorted segments."""
     options = AllianceOptions(
         bank_count=4,
-        nodes_per_bank=_SCALED_NODE_COUNT if is_scaled else 1,
+        nodes_per_bank=SCALED_NODE_COUNT if is_scaled else 1,
         synthetic_row_count=0,
-        policy=create_policy(rules=[_RULE]),
+        policy=create_policy(**_POLICY_FIELDS),
         node_thread_count=2,
         node_job_count=4,
         node_memory_bytes=4 << 30,
     )
     prepare_alliance(directory, options)
     with LocalAlliance(directory) as alliance:
-        for (escrow, byte_count), index in product(
-            _PARTITION_BYTES.items(), range(options.nodes_per_bank)
-        ):
-            path = Path(alliance.get_node(escrow, index).data_directory, CONFIG_FILE_NAME)
-            limits = options.node_limits | {"partition_bytes": byte_count}
-            lines = "".join(f"{key} = {value}\n" for key, value in limits.items())
-            path.write_text(f"{path.read_text()}\n[limits]\n{lines}")
-        with mock.patch.dict(os.environ, {"PYTHONPATH": str(_HOOK_DIRECTORY)} if is_scaled else {}):
-            alliance.start()
+        for node in alliance.nodes:
+            limits, thresholds = options.node_limits, dict(LOW_THRESHOLDS)
+            if byte_count := _PARTITION_BYTES.get(node.member):
+                limits["partition_bytes"] = byte_count
+                thresholds["fetched_input_memory_share_max"] = byte_count / limits["memory_bytes"]
+            with Path(node.data_directory, CONFIG_FILE_NAME).open("a") as file:
+                file.write(_format_section("limits", limits))
+                file.write(_format_section("thresholds", thresholds if is_scaled else {}))
+        alliance.start()
         for owner in OWNERS[1:]:
-            policy = create_policy(rules=[_RULE], retained_inputs=[_RETENTION])
+            policy = create_policy(**_POLICY_FIELDS, retained_inputs=[_RETENTION])
             alliance.connect(owner, "officer").apply_policy(policy)
         yield alliance
+
+
+def _format_section(name, values):
+    return f"\n[{name}]\n" + "".join(f"{key} = {value}\n" for key, value in values.items())
 
 
 class AllianceTarget:
@@ -104,18 +112,18 @@ class AllianceTarget:
 
     def run_plain(self, statement, min_group_size=None):
         fields = {"conditions": {"min_group_size": min_group_size}} if min_group_size else {}
-        return [Run(self._run_contract(statement, purpose=_RETAINED_PURPOSE, **fields)[1])]
+        return [Run(self.run_contract(statement, purpose=RETAINED_PURPOSE, **fields)[1])]
 
     def run_twice(self, statement):
         """The first run reads the owners' scan caches, and the second the retained cells."""
-        return [Run(self._run_contract(statement)[1]), *self.run_plain(statement)]
+        return [Run(self.run_contract(statement)[1]), *self.run_plain(statement)]
 
     def list_filter_terms(self, statement, owner):
         return self._in_process.list_filter_terms(statement, owner)
 
     def trace_flows(self, statement):
         """The audit trail has the size of each stream, but no checksum."""
-        run, table = self._run_contract(statement)
+        run, table = self.run_contract(statement)
         wait_until(
             lambda: all(r.byte_count is not None for r in list_releases(self._alliance, run))
         )
@@ -134,11 +142,11 @@ class AllianceTarget:
             return []
         is_large = any(name in statement.sql for name in self._large_tables)
         escrows = [list(_PARTITION_BYTES)[is_large]]
-        run, table = self._run_contract(statement, escrows=escrows)
+        run, table = self.run_contract(statement, escrows=escrows)
         if not any("buckets" in item.details for item in list_releases(self._alliance, run)):
             return [Run(table, is_mode_used=False)]
         # The escrow hashes the cells of the owners that let it retain them.
-        _, retained = self._run_contract(statement, escrows=escrows, purpose=_RETAINED_PURPOSE)
+        _, retained = self.run_contract(statement, escrows=escrows, purpose=RETAINED_PURPOSE)
         return [Run(table), Run(retained)]
 
     def run_with_local_joins(self, statement):
@@ -146,19 +154,19 @@ class AllianceTarget:
         return []
 
     def run_with_keys(self, statement, key_name):
-        return [Run(self._run_contract(statement, share_join_keys=[key_name])[1])]
+        return [Run(self.run_contract(statement, share_join_keys=[key_name])[1])]
 
     def run_with_reuse(self, origin, label, statement, **fields):
         fields["purpose"] = f"case_{uuid.uuid4().hex}"  # No other case reuses this one's step
         try:
-            _, origin_table = self._run_contract(origin, reuse={"save": [label]}, **fields)
+            _, origin_table = self.run_contract(origin, reuse={"save": [label]}, **fields)
         except RefusedError as error:
             if error.reason == "execution_failed":  # The in-process error has the engine's message
                 self._in_process.run_with_reuse(origin, label, origin)
             raise
         runs = [Run(origin_table)]
         for owners in (OWNERS, OWNERS[::-1]):
-            run, table = self._run_contract(statement, owners=owners, **fields)
+            run, table = self.run_contract(statement, owners=owners, **fields)
             runs.append(Run(table, is_mode_used=bool(run.get_status().reused_intermediates)))
         return runs
 
@@ -168,8 +176,18 @@ class AllianceTarget:
         escrows = [list(_PARTITION_BYTES)[is_large]]
         return self.run_with_reuse(origin, label, statement, escrows=escrows)
 
-    def _run_contract(self, statement, **fields):
-        run = self._analyst.submit(_create_contract(statement) | fields)
+    def has_saved_step(self, run):
+        holdings = self._alliance.connect(OWNERS[0], "officer").list_holdings()
+        return ("intermediate", run.contract_id) in {(h.kind, h.contract_id) for h in holdings}
+
+    def list_audit_records(self, run, members):
+        auditors = [self._alliance.connect(member, "auditor") for member in members]
+        return [
+            r for item in auditors for r in item.iter_audit_records(contract_id=run.contract_id)
+        ]
+
+    def run_contract(self, statement, requester=OWNERS[0], **fields):
+        run = self._alliance.connect(requester).submit(_create_contract(statement) | fields)
         try:
             return run, run.fetch_result(_TIMEOUT_SECONDS)
         except RefusedError as error:
@@ -188,7 +206,7 @@ def _split_files(paths):
     for path in paths:
         with duckdb.connect(config={"threads": 1}) as connection:
             [(row_count,)] = connection.execute(f"SELECT count(*) FROM '{path}'").fetchall()
-            limit = max(-(-row_count // _SCALED_NODE_COUNT), 1)
+            limit = max(-(-row_count // SCALED_NODE_COUNT), 1)
             for offset in range(0, max(row_count, 1), limit):
                 part_path = path.with_suffix(f".{offset}.parquet")
                 # In a dictionary, every NaN gets the sign of the first.
@@ -203,7 +221,7 @@ def _create_contract(statement):
     return {
         "purpose": "comparison",
         "owners": OWNERS,
-        "escrows": [_ESCROW],
+        "escrows": [ESCROW],
         "valid_for": "10m",
         "sql": statement.sql,
         "parameters": statement.parameters,

@@ -1,11 +1,14 @@
 """A slice of `python -m tests.differential`, and cases that need more than a query."""
 
+import re
 from collections import Counter
 from contextlib import closing
 
 import pyarrow
 import pytest
+from msgspec.structs import replace
 
+from consentry.client.profile import load_profile
 from tests.differential.checker import SEEDS_PER_DATASET, Case, Checker
 from tests.differential.datasets import (
     FIRST_ADDED_COLUMN_DATASET,
@@ -20,6 +23,7 @@ from tests.differential.reference import Reference, find_difference
 from tests.differential.running import AllianceTarget, run_alliance
 from tests.differential.workers import Worker
 from tests.support.alliances import TIMEOUT_SECONDS, create_contract, wait_for_review
+from tests.support.api.http_client import send_request
 
 LARGE_DATASET_SEED = 9 * SEEDS_PER_DATASET
 MODES = {"plain", "partitioned", "shared keys", "saving", "reuse", "changed cells", "optimizer off"}
@@ -83,6 +87,12 @@ def test_tables_with_added_columns_match_the_pooled_database(alliance, tmp_path)
             assert outcome.verdict == "compared", outcome
 
 
+def count_scan_cache_hits(alliance, node):
+    profile = load_profile(alliance.get_profile_path(node.member, "admin"))
+    response = send_request(replace(profile, urls=(node.api_url,)), "GET", "/v1/metrics")
+    return float(re.search(rb"\nconsentry_scan_cache_hits_total (.+)", response.data)[1])
+
+
 def test_paths_of_large_tables_match_the_pooled_database(tmp_path):
     with run_alliance(tmp_path / "alliance", is_scaled=True) as alliance:
         target = AllianceTarget(alliance, tmp_path, is_scaled=True)
@@ -92,7 +102,7 @@ def test_paths_of_large_tables_match_the_pooled_database(tmp_path):
         assert any("id ranges" in item.modes for item in outcomes)
         records = alliance.connect(OWNERS[0], "auditor").iter_audit_records(kind="estimate")
         assert next(records, None) is not None
-        assert list(alliance.directory.glob("nodes/*/*/scan_cache_hit"))
+        assert sum(count_scan_cache_hits(alliance, node) for node in alliance.nodes) > 0
 
 
 def test_every_stored_type_is_delivered_after_each_change_of_its_table(alliance, tmp_path):

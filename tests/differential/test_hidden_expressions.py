@@ -5,7 +5,6 @@ from functools import partial
 import duckdb
 import pytest
 
-from consentry.escrow.compute import worker as compute
 from consentry.escrow.compute.session import open_session
 from consentry.model.errors import RefusedError
 from tests.differential.datasets import OWNERS
@@ -22,8 +21,7 @@ TABLES = {
 
 
 @pytest.fixture
-def target(tmp_path, monkeypatch):
-    monkeypatch.setattr(compute, "_SINGLE_THREAD_ROW_COUNT_MAX", 0)  # The target sets it again
+def target(tmp_path):
     target = InProcessTarget(tmp_path)
     for table, sql in TABLES.items():
         path = tmp_path / f"{table}.parquet"

@@ -3,7 +3,6 @@
 import duckdb
 import pytest
 
-from consentry.escrow.compute import worker as compute
 from consentry.model.errors import InvalidContractError, RefusedError
 from tests.differential.datasets import OWNERS
 from tests.differential.in_process import InProcessTarget
@@ -55,8 +54,7 @@ REFUSAL_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the
     "name",
     [pytest.param(name, marks=() if name in ANSWERED_NAMES else REFUSAL_MARK) for name in QUERIES],
 )
-def test_query_is_answered(tmp_path, monkeypatch, name):
-    monkeypatch.setattr(compute, "_SINGLE_THREAD_ROW_COUNT_MAX", 0)  # The target sets it again
+def test_query_is_answered(tmp_path, name):
     target, sql = InProcessTarget(tmp_path), QUERIES[name]
     parameters = select_parameters(sql, PARAMETERS)
     with duckdb.connect(config={"threads": 1}) as reference:

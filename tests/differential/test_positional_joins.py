@@ -3,7 +3,6 @@
 import duckdb
 import pytest
 
-from consentry.escrow.compute import worker as compute
 from consentry.escrow.compute.session import Session
 from tests.differential.datasets import OWNERS
 from tests.differential.in_process import InProcessTarget
@@ -26,7 +25,6 @@ def test_only_a_positional_join_is_limited_to_one_thread(
         return Session(cursor, executor, parameters, thread_count)
 
     monkeypatch.setattr("consentry.escrow.compute.session.Session", create_session)
-    monkeypatch.setattr(compute, "_SINGLE_THREAD_ROW_COUNT_MAX", 0)  # The target sets it again
     target, path = InProcessTarget(tmp_path), tmp_path / "numbers.parquet"
     duckdb.execute(f"COPY (SELECT range AS id FROM range(6000)) TO '{path}'")
     target.load_table("numbers", {owner: [path] for owner in OWNERS})

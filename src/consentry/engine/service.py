@@ -91,6 +91,9 @@ class WorkerEngine:
         error = self._spawner.sandbox_error
         return None if error is None else str(error)
 
+    def get_scan_cache_hit_count(self) -> int:
+        return self._scanners.cache.hit_count
+
     def get_queues(self) -> dict[str, PrioritySemaphore]:
         return {
             "planners": self._planners.quick_lane,

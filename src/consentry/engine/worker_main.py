@@ -24,6 +24,7 @@ import uvloop
 
 from consentry.engine import warm_up
 from consentry.model.errors import ConsentryError
+from consentry.model.thresholds import Thresholds, set_thresholds
 from consentry.workers import sandbox
 from consentry.workers.channel import Channel, Kind, Message
 from consentry.workers.linux import open_process_file
@@ -45,7 +46,8 @@ def answer_ping() -> None:
     """The watchdog sees the CPU time that this call takes."""
 
 
-def join_node(role: str, lock_file: io.FileIO) -> None:
+def join_node(role: str, lock_file: io.FileIO, thresholds: Thresholds) -> None:
+    set_thresholds(thresholds)
     Path("/proc/self/comm").write_text(role)  # The name that `ps` and `top` show
     os.nice(_NICENESS_BY_ROLE.get(role, _DEFAULT_NICENESS))
     # If the machine runs out of memory, the kernel kills the largest worker and not the node.

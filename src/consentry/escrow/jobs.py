@@ -1,6 +1,7 @@
 """Computes and stores a run's result, as one job or as stages and a final job."""
 
 import logging
+import math
 from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import nullcontext
@@ -31,6 +32,7 @@ from consentry.ir.plan import Plan
 from consentry.ledger.interface import Record
 from consentry.ledger.messages import MESSAGE_BYTES_MAX
 from consentry.model.errors import ConflictError, RefusedError, UnavailableError
+from consentry.model.thresholds import get_thresholds
 from consentry.protocol.releasing import are_origins_permitted
 from consentry.runtime.tasks import gather_or_cancel, retry_while_unavailable
 from consentry.runtime.timings import enter_phase
@@ -198,8 +200,10 @@ class Jobs:
             for item in inputs:
                 staged_bytes[item.fragment_name] += item.part.byte_count
             # These rows have crossed this node's link already, so only its memory merits stages.
+            memory_share = get_thresholds().fetched_input_memory_share_max
+            fetched_bytes_max = math.ceil(admission.large_bytes * memory_share)
             layout = await create_layout(
-                resources, execution, staged_bytes, (), admission.large_bytes // 2, admission, reuse
+                resources, execution, staged_bytes, (), fetched_bytes_max, admission, reuse
             )
         return inputs, layout
 

@@ -18,6 +18,7 @@ from consentry.model.conversion import convert_document
 from consentry.model.errors import InvalidRequestError, NotFoundError
 from consentry.model.files import check_format_version, read_versioned_file, write_versioned_file
 from consentry.model.identity import NodeId
+from consentry.model.thresholds import Thresholds
 from consentry.node.authentication_config import OidcConfig
 from consentry.transport.addresses import split_address
 from consentry.workers.config import (
@@ -95,6 +96,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True):
     index: int
     api_urls: tuple[str, ...]  # Of every node of the member, by index
     listen: ListenAddresses
+    thresholds: Thresholds = field(default_factory=Thresholds)
     limits: NodeLimits = field(default_factory=NodeLimits)
     oidc: OidcConfig | None = None
     trusted_proxies: tuple[str, ...] = ()  # IP addresses or networks

@@ -54,6 +54,11 @@ class _WorkCollector(Collector):
             "Jobs started to compute a result, including repetitions.",
             services.admission.final_job_count,
         )
+        yield CounterMetricFamily(
+            "consentry_scan_cache_hits",
+            "Scan outputs that were read from the cache.",
+            self._context.engine.get_scan_cache_hit_count(),
+        )
         yield from (lengths, waits, outcomes, phases, calls, final_jobs)
 
 

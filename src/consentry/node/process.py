@@ -21,6 +21,7 @@ from consentry.ledger.replicated import ReplicatedLedger
 from consentry.ledger.storage.database import open_database
 from consentry.ledger.storage.schema import ChangedRows
 from consentry.model.identity import Roster
+from consentry.model.thresholds import set_thresholds
 from consentry.node.abandoned import (
     AbandonedPartPurger,
     AbandonedTables,
@@ -71,6 +72,7 @@ def run_node(directory: Path, fork_server: ForkServer | None = None) -> None:
     """
     os.umask(0o077)
     config = load_config(directory)
+    set_thresholds(config.thresholds)
     with lock_directory(config.directory):
         configure_logging(config.node)
         resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # A core file would hold keys and rows

@@ -5,13 +5,11 @@ from collections.abc import Container, Sequence
 
 from msgspec.structs import replace
 
+from consentry.model.thresholds import get_thresholds
 from consentry.workers.interface import InputEstimate, Scan
 
 # A part range costs a round trip, a connection and a ledger write. Each limit takes about as long.
 _FILTERED_BYTES_PER_PART_RANGE = 128 << 20
-_OUTPUT_BYTES_PER_PART_RANGE = 16 << 20
-# Every part range's request carries the join keys.
-_FILTERED_BYTES_PER_KEY_BYTE = 100
 
 
 def estimate_inputs(
@@ -40,11 +38,14 @@ def _estimate_input(scan: Scan, node_count: int) -> InputEstimate:
         return InputEstimate(size_class, ())
     filtered_bytes = sum(scan.estimate.row_counts) * scan.estimate.filter_row_bytes
     count = max(
-        filtered_bytes / _FILTERED_BYTES_PER_PART_RANGE, output_bytes / _OUTPUT_BYTES_PER_PART_RANGE
+        filtered_bytes / _FILTERED_BYTES_PER_PART_RANGE,
+        output_bytes / get_thresholds().output_bytes_per_part_range,
     )
     if scan.join_keys is not None:
         key_bytes = max(len(scan.join_keys.data), 1)
-        count = min(count, filtered_bytes / (_FILTERED_BYTES_PER_KEY_BYTE * key_bytes))
+        count = min(
+            count, filtered_bytes / (get_thresholds().filtered_bytes_per_key_byte * key_bytes)
+        )
     count = min(math.ceil(count), node_count)
     return InputEstimate(size_class, _list_part_range_starts(scan.estimate.row_counts, count))
 

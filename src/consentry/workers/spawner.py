@@ -10,6 +10,7 @@ import tempfile
 from pathlib import Path
 
 from consentry.model.errors import SandboxUnavailableError, UnavailableError
+from consentry.model.thresholds import get_thresholds
 from consentry.workers.config import EngineConfig
 from consentry.workers.fork_server import ForkServer, start_fork_server
 from consentry.workers.handle import Worker, WorkerFailedError, WorkerHungError
@@ -152,7 +153,8 @@ class Spawner:
                     descriptors = [worker_socket.fileno(), worker_liveness_socket.fileno()]
                     await _send_request(fork_server, bytes([is_concurrent]), descriptors)
                 await worker.wait_until_started()
-                await worker.call("engine.worker_main:join_node", (role, self._lock_file), None)
+                arguments = (role, self._lock_file, get_thresholds())
+                await worker.call("engine.worker_main:join_node", arguments, None)
         except BaseException as error:
             worker.kill()
             if isinstance(error, OSError | WorkerFailedError):

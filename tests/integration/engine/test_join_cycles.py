@@ -3,7 +3,6 @@
 import duckdb
 import pytest
 
-from consentry.escrow.compute import worker as compute
 from tests.differential import in_process
 from tests.differential.datasets import OWNERS
 from tests.differential.queries import Statement
@@ -33,7 +32,6 @@ TOTALS = "SELECT a.country, count(*) {} GROUP BY 1"
 def test_job_does_not_start_with_a_key_of_few_values(tmp_path, monkeypatch, source):
     """The join on `country` alone has 200 million rows, which exceed the job's memory."""
     monkeypatch.setattr(in_process, "_MEMORY_BYTES", 256 << 20)
-    monkeypatch.setattr(compute, "_SINGLE_THREAD_ROW_COUNT_MAX", 0)  # The target sets it again
     target = in_process.InProcessTarget(tmp_path)
     for name, sql in TABLES.items():
         path = tmp_path / f"{name}.parquet"

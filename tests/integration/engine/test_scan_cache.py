@@ -11,6 +11,7 @@ from consentry.owner.scan import cache as scan_cache
 from consentry.workers.handle import Worker
 from tests.integration.engine.test_transfers import read_values
 from tests.support.engine import open_workspace, plan_scan, wait_until
+from tests.support.thresholds import override_thresholds
 
 PART_ROW_COUNT = 200_000
 SQL = "SELECT n FROM alliance.t WHERE n >= $low"
@@ -28,7 +29,7 @@ def scanned_paths(monkeypatch):
 
     monkeypatch.setattr(Worker, "call", record_call)
     monkeypatch.setattr(scan_cache, "_SWEEP_INTERVAL_SECONDS", 0.01)
-    monkeypatch.setattr(scan_cache, "_FREE_BYTES_MIN", 0)
+    override_thresholds(scan_cache_free_bytes_min=1)
     return paths
 
 
@@ -87,7 +88,7 @@ def test_output_is_deleted_with_its_part_and_on_a_full_disk(
         files = [data.file for data in list_cached_outputs(owner)]
         os.unlink(paths[0])
         await wait_until(lambda: sorted(file.closed for file in files) == [False, False, True])
-        monkeypatch.setattr(scan_cache, "_FREE_BYTES_MIN", 1 << 60)
+        override_thresholds(scan_cache_free_bytes_min=1 << 60)
         await wait_until(lambda: all(file.closed for file in files))
 
 

@@ -13,6 +13,7 @@ from consentry.escrow.store.packing import DICTIONARY_TYPE, pack_column, unpack_
 from consentry.escrow.store.step_format import open_saved_step, write_saved_step
 from consentry.wire.saved_steps import DamagedStepError
 from consentry.workers.messages import ObjectFile
+from tests.support.thresholds import override_thresholds
 
 
 @pytest.mark.parametrize(
@@ -73,9 +74,9 @@ def write_step_files(directory, table, step_file_count):
 @pytest.mark.parametrize("step_file_count", [1, 3])
 @pytest.mark.parametrize("group_bytes", [1, 10_000])
 def test_step_files_preserve_the_rows_and_their_order(
-    tmp_path, monkeypatch, batch_count, step_file_count, group_bytes
+    tmp_path, batch_count, step_file_count, group_bytes
 ):
-    monkeypatch.setattr(relations, "_GROUP_BYTES_MIN", group_bytes)
+    override_thresholds(decoded_group_bytes_min=group_bytes)
     table = create_table(batch_count)
     step_files = write_step_files(tmp_path, table, step_file_count)
     actual = pyarrow.table(open_saved_step([step_files], None))

@@ -6,12 +6,12 @@ from concurrent.futures import ThreadPoolExecutor
 import pyarrow
 import pytest
 
-from consentry.escrow.compute import relations
 from consentry.escrow.compute.staged import ColumnKeys, create_fragment_source
 from consentry.ir.plan import STAGED_ROW_ID
 from consentry.model.errors import RefusedError
 from consentry.streams.codec.segments import encode_segment
 from consentry.workers.messages import InputPart, SegmentFile
+from tests.support.thresholds import override_thresholds
 
 
 def create_batch(row_count, scale):
@@ -38,10 +38,8 @@ def stage_part(tmp_path):
 
 @pytest.mark.parametrize("memory_bytes", [0, 1 << 30])
 @pytest.mark.parametrize("group_bytes", [1, 300_000, 1 << 30])
-def test_groups_of_unlike_segments_keep_their_rows_in_order(
-    stage_part, monkeypatch, memory_bytes, group_bytes
-):
-    monkeypatch.setattr(relations, "_GROUP_BYTES_MIN", group_bytes)
+def test_groups_of_unlike_segments_keep_their_rows_in_order(stage_part, memory_bytes, group_bytes):
+    override_thresholds(decoded_group_bytes_min=group_bytes)
     batches = [create_batch(*shape) for shape in ((9000, 1), (9000, 1), (7, 1), (9000, 2**32))]
     parts = [stage_part("a", batches), stage_part("b", []), stage_part("c", batches, True)]
     expected = pyarrow.Table.from_batches(batches * 2)

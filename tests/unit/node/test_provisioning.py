@@ -76,6 +76,7 @@ def test_invalid_member_is_refused(name, endpoints, expected_message):
         ('"10.0.0.1:7400"', '"10.0.0.1"', "expected host:port"),
         ("[listen]", "[limits]\nmemory_byte = 1\n[listen]", "did you mean 'memory_bytes'"),
         ("[listen]", "[limits]\njob_count = 0\n[listen]", "limits.job_count"),
+        ("[listen]", "[thresholds]\nhop_count_max = 0\n[listen]", "thresholds.hop_count_max"),
     ],
 )
 def test_invalid_configuration_names_the_cause(member, old, new, expected_message):

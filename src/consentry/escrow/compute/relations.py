@@ -18,13 +18,14 @@ from duckdb._sources import ArrowScanSource
 from consentry.escrow.store.packing import ArrowColumn
 from consentry.ir.plan import Column
 from consentry.model.errors import ConsentryError
+from consentry.model.thresholds import get_thresholds
 from consentry.workers.database import BATCH_ROW_COUNT
 
 ItemT = TypeVar("ItemT")
 
 _PREFETCH_GROUP_COUNT = 3  # More groups in flight cost page faults and GIL handoffs
 _GROUP_COUNT_TARGET = 16
-_GROUP_BYTES_MIN, _GROUP_BYTES_MAX = 4 << 20, 64 << 20
+_GROUP_BYTES_MAX = 64 << 20
 
 # Returns the columns of one group that have the given indexes.
 GroupLoader = Callable[[Sequence[int]], list[ArrowColumn]]
@@ -108,7 +109,8 @@ def group_by_size(
     items: Iterable[ItemT], get_byte_count: Callable[[ItemT], int], total_bytes: int
 ) -> Iterator[list[ItemT]]:
     """Yield runs of `items`, which are expected to have `total_bytes` together."""
-    target_bytes = min(max(total_bytes // _GROUP_COUNT_TARGET, _GROUP_BYTES_MIN), _GROUP_BYTES_MAX)
+    bytes_min = get_thresholds().decoded_group_bytes_min
+    target_bytes = min(max(total_bytes // _GROUP_COUNT_TARGET, bytes_min), _GROUP_BYTES_MAX)
     group, byte_count = [], 0
     for item in items:
         group.append(item)

@@ -4,13 +4,9 @@ from collections import Counter
 
 from consentry.escrow.compute.session import Session
 from consentry.escrow.compute.staged import ColumnKeys, create_relation_source
+from consentry.model.thresholds import get_thresholds
 from consentry.workers.interface import Relation
 from consentry.workers.messages import ComputeRequest
-
-# A few keys per full segment. With more, hardly any segment is without a match.
-_TARGET_ROWS_PER_KEY_MIN = 50_000
-_TARGET_ROWS_PER_SOURCE_ROW_MIN = 500
-_TARGET_ROW_COUNT_MIN = 500_000
 
 
 def add_staged_sources(session: Session, request: ComputeRequest) -> None:
@@ -31,10 +27,14 @@ def _collect_keys(
     session: Session, request: ComputeRequest, target_name: str, row_counts: Counter[str]
 ) -> ColumnKeys | None:
     target_row_count = row_counts[target_name]
-    for item in request.plan.segment_filters if target_row_count >= _TARGET_ROW_COUNT_MIN else ():
-        row_count_min = row_counts[item.source_fragment] * _TARGET_ROWS_PER_SOURCE_ROW_MIN
+    thresholds = get_thresholds()
+    is_large = target_row_count >= thresholds.filtered_row_count_min
+    for item in request.plan.segment_filters if is_large else ():
+        row_count_min = (
+            row_counts[item.source_fragment] * thresholds.filtered_rows_per_source_row_min
+        )
         if item.target_fragment == target_name and row_count_min < target_row_count:
             keys = session.open_reader(item.keys_sql, is_lossless=True).read_all().column(0)
-            if len(keys) * _TARGET_ROWS_PER_KEY_MIN <= target_row_count:
+            if len(keys) * thresholds.filtered_rows_per_key_min <= target_row_count:
                 return ColumnKeys(item.target_column, keys)
     return None

@@ -32,6 +32,7 @@ from consentry.ir.plan import (
 from consentry.ir.stages import RECURSION_PREFIX
 from consentry.model.errors import RefusalReason, RefusedError
 from consentry.model.sql import deduplicate_names, quote_identifier
+from consentry.model.thresholds import get_thresholds
 from consentry.streams.codec.segments import open_untrusted_stream
 from consentry.streams.codec.value_checks import check_values
 from consentry.streams.key_lists import create_join_keys, format_key_list_sql
@@ -51,7 +52,6 @@ from consentry.workers.messages import (
     StepSummaries,
 )
 
-_SINGLE_THREAD_ROW_COUNT_MAX = 200_000
 _ROWS_PER_THREAD = 250_000
 _STEP_BYTES_PER_INPUT_ROW = 64
 _SAVED_STEP_BYTES_PER_ROW = 16
@@ -251,7 +251,7 @@ def _estimate_row_count(request: ComputeRequest) -> int:
 
 
 def _choose_thread_count(row_count: int, memory_bytes: int) -> int:
-    if row_count < _SINGLE_THREAD_ROW_COUNT_MAX:
+    if row_count < get_thresholds().single_thread_row_count_max:
         return 1  # With a second thread, such jobs use more CPU time and finish later
     # A power of two, because a change of the thread count restarts DuckDB's threads.
     thread_count = 2 << (row_count // (2 * _ROWS_PER_THREAD)).bit_length()

@@ -8,15 +8,10 @@ import msgspec
 from consentry.escrow.fetch.input_fetcher import EstimateObserver, InputFetcher
 from consentry.escrow.fetch.join_keys import KeySet, collect_keys, list_key_flows
 from consentry.ir.plan import Fragment, KeyFlow, LocalJoin, Plan
+from consentry.model.thresholds import get_thresholds
 from consentry.protocol.key_checks import list_checked_joins
 from consentry.runtime.tasks import gather_or_cancel
 from consentry.workers.interface import JoinKeys
-
-# With more rows, the owners that hold most of them would have too many keys to reduce anything.
-_CHECKED_SOURCE_BYTES_MAX = 256 << 20
-# Past either limit, a traced fragment is released whole.
-_HOP_COUNT_MAX = 16
-_TRACED_KEY_COUNT_MAX = 200_000
 
 # Receives whether the round may start stages. Only the last may, since join keys need all rows of
 # the earlier ones on this node. Rows that keys narrow come to this node too, so their actual size
@@ -55,7 +50,7 @@ async def _stage_with_checks(
         inputs = staging.list_inputs()
         for join in joins:
             parts = (item.part for item in inputs if item.fragment_name == join.source_fragment)
-            if sum(part.byte_count for part in parts) > _CHECKED_SOURCE_BYTES_MAX:
+            if sum(part.byte_count for part in parts) > get_thresholds().checked_source_bytes_max:
                 continue
             found = await collect_keys(
                 execution, plan.create_check_plan(join), inputs, memory_bytes
@@ -89,9 +84,9 @@ async def _stage_with_keys(
     async def trace_fragment(target: Fragment, flows: Sequence[KeyFlow]) -> bool:
         """Return whether the hops reached a frontier without new keys."""
         sent: set[str] = set()
-        for hop in range(_HOP_COUNT_MAX):
+        for hop in range(get_thresholds().hop_count_max):
             frontier = await collect_flow_keys(flows[0])
-            if frontier is None or frontier.count > _TRACED_KEY_COUNT_MAX:
+            if frontier is None or frontier.count > get_thresholds().traced_key_count_max:
                 break
             added = [key for key in msgspec.json.decode(frontier.data) if key not in sent]
             if hop and not added:

@@ -25,6 +25,7 @@ from consentry.ir.scans import Distinct
 from consentry.ir.stages import FragmentLayout, Stage, StageInput, StagePlan, StageRequest
 from consentry.model.encoding import compute_digest
 from consentry.model.errors import InvalidContractError
+from consentry.model.thresholds import get_thresholds
 from consentry.wire.consent import Snapshots
 from consentry.wire.contract import Conditions
 from consentry.wire.saved_steps import StepPiece
@@ -35,7 +36,7 @@ STAGED_ROWS = -1
 # The "bucket" of the task that loads the share of node 0. Those of the others count down from it.
 FIRST_SHARE = -2
 
-_BUCKET_BYTES_MIN, _BUCKET_BYTES_MAX = 32 << 10, 64 << 20
+_BUCKET_BYTES_MAX = 64 << 20
 _GROUP_BYTES_MAX = 16 << 20
 _PARALLEL_BUCKET_BYTES_MIN = 16 << 20  # A smaller bucket is not halved to occupy more threads
 # The planner gives a smaller relation to one task, so under a lower limit it is told larger sizes.
@@ -183,7 +184,9 @@ def choose_bucket_count(
 ) -> int:
     """Return a power of two times `node_count`. Owners see it, so it is coarse."""
     parallel_count = min(node_count * slot_count, byte_count / _PARALLEL_BUCKET_BYTES_MIN)
-    count_min = max(byte_count / max(bucket_bytes, _BUCKET_BYTES_MIN), parallel_count)
+    count_min = max(
+        byte_count / max(bucket_bytes, get_thresholds().bucket_bytes_min), parallel_count
+    )
     count = node_count
     while count < count_min and 2 * count <= BUCKET_COUNT_MAX:
         count *= 2

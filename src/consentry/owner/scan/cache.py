@@ -15,9 +15,9 @@ from msgspec.structs import replace
 
 from consentry.model.encoding import compute_digest
 from consentry.model.errors import CorruptFileError
+from consentry.model.thresholds import get_thresholds
 from consentry.owner.scan.tasks import ScanTask
 from consentry.runtime.cache import LruCache
-from consentry.wire.storage import DISK_RESERVE_BYTES
 from consentry.workers.checksums import verify_segments
 from consentry.workers.config import EngineConfig
 from consentry.workers.linux import duplicate_file
@@ -26,7 +26,6 @@ from consentry.workers.messages import SegmentFile
 _ENTRY_BYTES_MIN = 1 << 20  # Each entry holds a descriptor
 _IDLE_TIMEOUT_SECONDS = 900.0
 _SWEEP_INTERVAL_SECONDS = 2.0
-_FREE_BYTES_MIN = 4 * DISK_RESERVE_BYTES  # Below this, jobs may need the space
 _READ_BYTES = 1 << 20
 
 
@@ -60,6 +59,7 @@ class ScanCache:
         self._entries: LruCache[str, _Entry] = LruCache(config.scan_cache_bytes, _close_entry)
         self._running: dict[tuple[str, bool], asyncio.Event] = {}
         self._timer: asyncio.TimerHandle | None = None
+        self.hit_count = 0
 
     async def open_output(self, key: str | None) -> SegmentFile | None:
         """Return a verified output, whose file the caller closes."""
@@ -70,6 +70,7 @@ class ScanCache:
             self._entries.discard(key)
         if self._entries.get(key) is not entry:
             return None
+        self.hit_count += 1
         return replace(entry.data, file=duplicate_file(entry.data.file))
 
     def add_output(self, key: str, task: ScanTask, data: SegmentFile) -> None:
@@ -105,7 +106,8 @@ class ScanCache:
         self._timer = (
             loop.call_later(_SWEEP_INTERVAL_SECONDS, self._sweep_entries) if items else None
         )
-        if items and shutil.disk_usage(self._directory).free < _FREE_BYTES_MIN:
+        free_bytes_min = get_thresholds().scan_cache_free_bytes_min
+        if items and shutil.disk_usage(self._directory).free < free_bytes_min:
             self.clear()
         paths = {path for _, entry in items for path in entry.part_paths}
         deleted_paths = {path for path in paths if not os.path.exists(path)}

@@ -13,6 +13,7 @@ from consentry.ir.plan import Column
 from consentry.ir.scan_sql import format_row_count, format_scan
 from consentry.ir.scans import ScanSpec, list_parameters
 from consentry.model.encoding import compute_digest
+from consentry.model.thresholds import get_thresholds
 from consentry.owner.scan.evaluation import get_parameter_values, hide_engine_errors
 from consentry.owner.scan.pruning import match_parts
 from consentry.owner.scan.sources import open_source
@@ -20,8 +21,6 @@ from consentry.runtime.cache import LruCache
 from consentry.workers import database
 from consentry.workers.interface import Scan, ScanEstimate
 
-_SAMPLE_ROW_COUNT = 16_384
-_SAMPLED_OUTPUT_BYTES_MIN = 16 << 20
 _NARROW_TYPE = re.compile(r"BOOLEAN|.*INT|U?INTEGER|FLOAT|DOUBLE|DECIMAL.*\)|DATE|TIME[A-Z_ ]*")
 _NARROW_VALUE_BYTES, _WIDE_VALUE_BYTES = 8, 20
 
@@ -39,7 +38,10 @@ def estimate_scan(scan: Scan, member: str) -> ScanEstimate:
     if scan.expected_bytes is not None:
         output_row_bytes = scan.expected_bytes / max(sum(row_counts), 1)
     # The actual size of one part's output is known as early as a sample would be.
-    elif len(candidates) > 1 and sum(row_counts) * output_row_bytes > _SAMPLED_OUTPUT_BYTES_MIN:
+    elif (
+        len(candidates) > 1
+        and sum(row_counts) * output_row_bytes > get_thresholds().sampled_output_bytes_min
+    ):
         # A time window covers its middle part entirely.
         index = candidates[len(candidates) // 2]
         spec = scan.spec.omit_terms(matches[index].proved_terms)
@@ -50,7 +52,9 @@ def estimate_scan(scan: Scan, member: str) -> ScanEstimate:
             # Counting reads only the filter's columns, and settles a selective scan.
             if spec.has_run_inputs:
                 output_row_bytes *= sample.measure_selectivity()
-            is_large = sum(row_counts) * output_row_bytes > _SAMPLED_OUTPUT_BYTES_MIN
+            is_large = (
+                sum(row_counts) * output_row_bytes > get_thresholds().sampled_output_bytes_min
+            )
             if not spec.has_run_inputs or (is_large and not _has_known_width(scan.spec)):
                 output_row_bytes = sample.measure_output_row_bytes()
     names = {name for term in scan.spec.terms for name in term.expression.columns}
@@ -74,7 +78,7 @@ class _Sample:
 
     def __init__(self, scan: Scan, part_row_count: int, values: Mapping[str, Any]) -> None:
         self._scan = scan
-        self._row_count = min(part_row_count, _SAMPLE_ROW_COUNT)
+        self._row_count = min(part_row_count, get_thresholds().sample_row_count)
         self._values = values
 
     def measure_selectivity(self) -> float:

@@ -14,6 +14,7 @@ from consentry.model.errors import (
     SpoolWriteError,
     UnavailableError,
 )
+from consentry.model.thresholds import get_thresholds
 from consentry.owner.scan.cache import ScanCache, compute_task_key
 from consentry.owner.scan.tasks import OUTPUT_COST_FACTOR, ScanTask, list_scan_tasks
 from consentry.runtime.preemption import PreemptedError
@@ -30,8 +31,6 @@ from consentry.workers.pools import ExclusivePool
 from consentry.workers.spawner import Spawner
 from consentry.workers.supervisor import Activity, Supervisor, format_size
 
-# Below this stored size, an estimate costs about as much as the scan.
-_ESTIMATED_BYTES_MIN = 4 << 20
 _IDLE_BYTES_MAX = 640 << 20  # With the libraries. A new worker would fault the same pages in again
 _LONG_TASK_THREAD_COUNT = 4
 _KEY_SOURCE_BYTES_MIN = 16 << 20  # An estimate below this can ignore the row filter
@@ -66,7 +65,7 @@ class Scanners:
         self._supervisor = supervisor
 
     async def estimate_scan(self, scan: Scan) -> Scan:
-        if sum(part.byte_count for part in scan.parts) < _ESTIMATED_BYTES_MIN:
+        if sum(part.byte_count for part in scan.parts) < get_thresholds().estimated_bytes_min:
             return scan
         try:
             async with self._acquire_worker(Priority(scan.requester), self.estimators) as worker:

@@ -12,14 +12,13 @@ from consentry.ir.scans import JOIN_KEYS_RELATION
 from consentry.model.errors import InvalidRequestError
 from consentry.model.part_files import PartFile
 from consentry.model.sql import quote_identifier
+from consentry.model.thresholds import get_thresholds
 from consentry.wire.retention import ROW_INDEX_COLUMN
 from consentry.workers import database
 from consentry.workers.interface import JOIN_KEY_BYTES_MAX, Scan
 from consentry.workers.part_file_system import format_relation, mount_parts
 
 _IDLE_VIEW_COUNT_MAX = 32
-# Opening and decoding Parquet takes most of the time of a small table's scan.
-_SMALL_TABLE_STORED_BYTES_MAX = 4 << 20
 _DECODED_BYTES_MAX = 48 << 20  # Of all tables together. One may have half of it
 _COLUMN_BYTES_MIN = 256 << 10  # DuckDB's block size
 _FIXED_WIDTH_TYPE = re.compile(
@@ -44,7 +43,11 @@ def open_source(
     sql = format_source(scan.parts, scan.table_columns, has_row_index=scan.cells is not None)
     if row_count_max is not None:
         return open_view(scan, f"{sql} LIMIT {row_count_max}")
-    is_small = 0 < sum(part.byte_count for part in scan.parts) <= _SMALL_TABLE_STORED_BYTES_MAX
+    is_small = (
+        0
+        < sum(part.byte_count for part in scan.parts)
+        <= get_thresholds().decoded_table_stored_bytes_max
+    )
     return open_view(scan, sql, may_decode=is_small)
 
 

@@ -6,18 +6,12 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from consentry.model.part_files import PartFile
+from consentry.model.thresholds import get_thresholds
 from consentry.workers.interface import Scan
 from consentry.workers.messages import BUCKETED_BYTES_MAX
 
 # Encoding and sending a byte costs about as much CPU time as filtering this many.
 OUTPUT_COST_FACTOR = 4
-
-_TASK_COST = 96 << 20  # About 0.1 s
-# Partial aggregates shrink with the rows that each covers, but a larger hash table is slower.
-_AGGREGATED_ROW_COUNT_MAX = 6 << 20
-# A task outputs a segment per bucket, and each has a fixed cost of about 0.5 ms.
-_BUCKET_BYTES_TARGET = 2 << 20
-_SELECTIVE_ROW_BYTES_MAX = 0.01  # A few rows of an estimate's sample
 
 
 @dataclass(frozen=True, slots=True)
@@ -30,11 +24,11 @@ class ScanTask:
 
     @property
     def is_long(self) -> bool:
-        return self.cost > 2 * _TASK_COST
+        return self.cost > 2 * get_thresholds().scan_task_cost
 
     @property
     def is_bulk(self) -> bool:
-        return self.cost > 8 * _TASK_COST
+        return self.cost > 8 * get_thresholds().scan_task_cost
 
     def split_by_part(self) -> list["ScanTask"]:
         count = len(self.scan.parts)
@@ -55,15 +49,22 @@ def _iter_tasks(input_index: int, scan: Scan) -> Iterator[ScanTask]:
         byte_count = scan.estimate_output_bytes()
         yield ScanTask(input_index, scan, OUTPUT_COST_FACTOR * byte_count, byte_count)
         return
+    thresholds = get_thresholds()
     row_cost = estimate.filter_row_bytes + OUTPUT_COST_FACTOR * estimate.output_row_bytes
     # An aggregate with few groups gains nothing from a long task.
     has_many_groups = scan.spec.is_grouped and estimate.output_row_bytes >= 1
-    row_count_max = _AGGREGATED_ROW_COUNT_MAX if has_many_groups else _TASK_COST / row_cost
+    row_count_max = (
+        thresholds.aggregated_row_count_max
+        if has_many_groups
+        else thresholds.scan_task_cost / row_cost
+    )
     if scan.bucket_hash is not None and estimate.output_row_bytes:
-        output_bytes = min(scan.bucket_hash.bucket_count * _BUCKET_BYTES_TARGET, BUCKETED_BYTES_MAX)
-        target = min(output_bytes / estimate.output_row_bytes, _AGGREGATED_ROW_COUNT_MAX)
+        output_bytes = min(
+            scan.bucket_hash.bucket_count * thresholds.bucket_segment_bytes, BUCKETED_BYTES_MAX
+        )
+        target = min(output_bytes / estimate.output_row_bytes, thresholds.aggregated_row_count_max)
         row_count_max = max(row_count_max, target)
-    is_selective = estimate.output_row_bytes < _SELECTIVE_ROW_BYTES_MAX
+    is_selective = estimate.output_row_bytes < thresholds.selective_row_bytes_max
     proved_terms = estimate.proved_terms or (frozenset(),) * len(scan.parts)
     specs = {indexes: scan.spec.omit_terms(indexes) for indexes in set(proved_terms)}
     are_shared = [not specs[indexes].has_run_inputs for indexes in proved_terms]

@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from typing import Protocol
 
 from consentry.model.errors import UnavailableError
+from consentry.model.thresholds import get_thresholds
 from consentry.owner.scan.scanners import ScannerFailedError, Scanners
 from consentry.owner.scan.tasks import OUTPUT_COST_FACTOR, ScanTask, list_scan_tasks
 from consentry.runtime.preemption import PreemptedError
@@ -29,7 +30,6 @@ _LINK_HOLD_SECONDS_MAX = 0.5  # For one segment. A slower receiver must not keep
 # After this long without output, a bulk stream queues with the small ones.
 _STARVATION_SECONDS = 60.0
 _STALL_CHECK_SECONDS = 2.0
-_PARALLEL_COST_MIN = 16 << 20  # Below this, starting a second scanner takes longer than the scans
 
 
 class SegmentWriter(Protocol):
@@ -72,7 +72,9 @@ class Transfer:
         self._scan_priority = Priority(requester, cost + _OUTPUT_RANK_FACTOR * output_bytes)
         writer.priority.size = output_bytes
         self._is_staged = scans[0].bucket_hash is not None
-        self._is_sequential = sum(task.cost for task in self._pending) < _PARALLEL_COST_MIN
+        self._is_sequential = (
+            sum(task.cost for task in self._pending) < get_thresholds().parallel_scan_cost_min
+        )
         self._failure_count = 0
         self._has_hung = False
         self._is_starved = False

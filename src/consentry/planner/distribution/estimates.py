@@ -17,10 +17,10 @@ from consentry.ir.relations import (
     Unnest,
     Values,
 )
+from consentry.model.thresholds import get_thresholds
 from consentry.planner.distribution.keys import list_key_pairs
 
 SMALL_RELATION_BYTES = 1 << 20  # Below it, one task reads the whole relation
-LARGE_ROW_COUNT = 100_000  # Below it, no algorithm for large inputs pays for its extra stages
 
 # These are high, because an underestimate could broadcast a large relation.
 _FILTER_SELECTIVITY = 0.4
@@ -66,7 +66,7 @@ class RowEstimator:
         return self._row_counts[relation]
 
     def is_large(self, relation: Relation) -> bool:
-        return self.estimate(relation) >= LARGE_ROW_COUNT
+        return self.estimate(relation) >= get_thresholds().large_relation_row_count
 
     def _derive(self, relation: Relation) -> float:
         counts = list(map(self.estimate, relation.inputs))

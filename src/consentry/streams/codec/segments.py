@@ -9,6 +9,7 @@ import pyarrow
 from pyarrow.compute import call_function
 
 from consentry.columnar.validation import validate_column
+from consentry.model.thresholds import get_thresholds
 from consentry.streams.codec.blocks import decode_block, encode_block
 from consentry.streams.codec.columns import (
     STRING_DICTIONARY_TYPE,
@@ -22,8 +23,7 @@ from consentry.streams.codec.value_checks import check_values
 from consentry.workers.messages import Segment
 
 _SEGMENT_BYTES_TARGET = 16 << 20
-# Below this range, the fixed cost of packing a column exceeds that of sending the bytes it saves.
-_PACKED_ROW_COUNTS = range(2048, (1 << 17) + 1)
+_PACKED_ROW_COUNT_MAX = 1 << 17
 _WRITE_OPTIONS = pyarrow.ipc.IpcWriteOptions(use_threads=False)
 _READ_OPTIONS = pyarrow.ipc.IpcReadOptions(
     use_threads=False, ensure_alignment=pyarrow.ipc.Alignment.DataTypeSpecific
@@ -161,12 +161,16 @@ def _clear_null_slots(array: pyarrow.Array) -> pyarrow.Array:
     return call_function("take", [array, pyarrow.arange(0, len(array))])  # Writes zeros for NULLs
 
 
+def _is_packable(row_count: int) -> bool:
+    return get_thresholds().packed_row_count_min <= row_count <= _PACKED_ROW_COUNT_MAX
+
+
 def encode_segment(
     batch: pyarrow.RecordBatch, is_compressed: bool, is_unordered: bool = False
 ) -> EncodedSegment:
     """With `is_unordered`, the segment may have the rows in another order."""
     row_count = batch.num_rows
-    if row_count not in _PACKED_ROW_COUNTS or not any(map(is_encodable, batch.schema.types)):
+    if not _is_packable(row_count) or not any(map(is_encodable, batch.schema.types)):
         # Arrow pads a slice with the next slots, which may be those of NULLs.
         arrays = [pyarrow.concat_arrays([c]) if is_encodable(c.type) else c for c in batch.columns]
         batch = pyarrow.RecordBatch.from_arrays(arrays, schema=batch.schema)
@@ -256,11 +260,7 @@ def _parse_segment(segment: Segment, data: pyarrow.Buffer | bytes) -> ParsedSegm
         return ParsedSegment(row_count, batch.schema, batch.columns)
     packed = _PACKED_BATCH_DECODER.decode(block)
     sizes = [packed.stream_byte_count, *(column.byte_count for column in packed.columns)]
-    if (
-        row_count not in _PACKED_ROW_COUNTS
-        or min(sizes) < 0
-        or sum(sizes) > segment.arrow_byte_count
-    ):
+    if not _is_packable(row_count) or min(sizes) < 0 or sum(sizes) > segment.arrow_byte_count:
         raise ValueError(f"the packed columns do not fit {segment}")
     schema, others = pyarrow.ipc.read_schema(pyarrow.py_buffer(packed.schema)), []
     if packed.stream_byte_count:
