@@ -14,8 +14,10 @@ from contextlib import ExitStack
 from itertools import groupby
 from pathlib import Path
 
-from tests.differential.checker import SEEDS_PER_DATASET
+from tests.differential.checker import SEEDS_PER_DATASET, Checker
 from tests.differential.functions import list_calls
+from tests.differential.mechanism_checker import MechanismChecker
+from tests.differential.mechanisms import ALLOWED_PAIRS, format_pairs
 from tests.differential.running import run_alliance
 from tests.differential.workers import Worker
 
@@ -26,7 +28,7 @@ _PROGRESS_PERIOD = 1000
 class Report:
     def __init__(self, listed_verdicts):
         self.verdicts, self._reasons = Counter(), Counter()
-        self._modes, self._features = Counter(), Counter()
+        self.modes, self._features = Counter(), Counter()
         self._nonempty_count = 0
         self._listed_verdicts = listed_verdicts
         self._lock = threading.Lock()
@@ -38,7 +40,7 @@ class Report:
             if self.verdicts.total() % _PROGRESS_PERIOD == 0:
                 print(dict(self.verdicts), file=sys.stderr, flush=True)
             if outcome.verdict == "compared":
-                self._modes.update(outcome.modes)
+                self.modes.update(outcome.modes)
                 self._features.update(case.features)
                 self._nonempty_count += outcome.has_rows
             elif outcome.verdict != "differing":
@@ -63,7 +65,7 @@ class Report:
             print(f"  {group}: {', '.join(items)}")
         print(f"  functions: {len(self._features) - len(features)} of {function_count} names")
         print("Compared results by mode")
-        print(f"  {', '.join(f'{mode} {count:,}' for mode, count in self._modes.most_common())}")
+        print(f"  {', '.join(f'{mode} {count:,}' for mode, count in self.modes.most_common())}")
         print(f"  {self._nonempty_count:,} of the compared queries had rows")
         print("Not compared")
         for reason, count in self._reasons.most_common(20):
@@ -83,11 +85,15 @@ def parse_arguments():
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--alliance", action="store_true", help="use running nodes")
     parser.add_argument("--scaled", action="store_true", help="use nodes with low size thresholds")
+    parser.add_argument("--pairs", action="store_true", help="combine mechanisms on such nodes")
     parser.add_argument("--reduce", action="store_true", help="minimize each differing query")
     parser.add_argument(
         "--list", nargs="*", default=["differing", "unfinished"], help="verdicts to print"
     )
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.pairs and arguments.reduce:
+        parser.error("--reduce cannot preserve the mechanisms of --pairs")
+    return arguments
 
 
 def main():
@@ -97,6 +103,9 @@ def main():
     for _, batch in groupby(seeds, lambda seed: seed // SEEDS_PER_DATASET):
         batches.put(list(batch))
     job_count = min(arguments.jobs, batches.qsize())
+    is_scaled = arguments.scaled or arguments.pairs
+    # The policy names the tables of `--pairs`, so two jobs cannot share an alliance.
+    jobs_per_alliance = 1 if arguments.pairs else _JOBS_PER_ALLIANCE
     calls, report = list_calls(), Report(arguments.list)
 
     def run_worker(worker):
@@ -108,10 +117,10 @@ def main():
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         workers, alliance_directory = [], None
         for index in range(job_count):
-            if (arguments.alliance or arguments.scaled) and index % _JOBS_PER_ALLIANCE == 0:
+            if (arguments.alliance or is_scaled) and index % jobs_per_alliance == 0:
                 alliance_directory = directory / f"alliance_{index}"
-                stack.enter_context(run_alliance(alliance_directory, arguments.scaled))
-            options = arguments.reduce, arguments.scaled
+                stack.enter_context(run_alliance(alliance_directory, is_scaled))
+            options = arguments.reduce, is_scaled, MechanismChecker if arguments.pairs else Checker
             workers.append(Worker(calls, directory, alliance_directory, *options))
             stack.callback(workers[-1].close)
             batches.put(None)
@@ -119,6 +128,9 @@ def main():
             list(executor.map(run_worker, workers))
     report.print_summary(len(calls))
     print(f"{time.monotonic() - started_at:.0f} s with {job_count} jobs")
+    if arguments.pairs and (missing := set(format_pairs(ALLOWED_PAIRS)) - set(report.modes)):
+        print(f"No run used these pairs: {sorted(missing)}")
+        return 1
     return 1 if report.verdicts["differing"] or report.verdicts["unfinished"] else 0
 
 

@@ -70,11 +70,13 @@ class Outcome:
     has_other_spelling: bool = False  # A result has an equal interval in place of an expected one
 
 
-class _VerdictError(Exception):
+class VerdictError(Exception):
     pass
 
 
 class Checker:
+    describe_tables = staticmethod(describe_tables)
+
     def __init__(self, target, calls, directory):
         self._target, self._calls = target, calls
         self._directory = directory / "parts"
@@ -94,7 +96,7 @@ class Checker:
             return
         self.close()
         self._directory.mkdir()
-        self._dataset_key, self._tables = (index, has_one_spelling), describe_tables(index)
+        self._dataset_key, self._tables = (index, has_one_spelling), self.describe_tables(index)
         self._parts, self._other_parts = (
             {
                 table.name: write_parts(table, self._directory, variant, has_one_spelling)
@@ -113,19 +115,20 @@ class Checker:
         """Return the seed's first query that DuckDB answers. Most have rows."""
         self._load_dataset(seed)
         for attempt in count():
-            random = Random(f"{seed} {attempt}")
-            generator = QueryGenerator(random, self._tables, self._calls)
-            try:
-                statement = generator.create_statement()
-                if len(statement.sql) > random.choice(_SQL_LENGTH_LIMITS):
-                    continue
-                is_empty = self.reference.get_result(statement).num_rows == 0
-            except (RejectedQueryError, *QUERY_ERRORS):
-                continue
-            if not re.search(r"alliance\.|bank_0", statement.sql, re.IGNORECASE):
-                continue
-            if not is_empty or random.random() < 0.15:
-                break
+            with suppress(RejectedQueryError, *QUERY_ERRORS):
+                if case := self._draw_case(seed, Random(f"{seed} {attempt}")):
+                    return case
+
+    def _draw_case(self, seed, random):
+        generator = QueryGenerator(random, self._tables, self._calls)
+        statement = generator.create_statement()
+        if len(statement.sql) > random.choice(_SQL_LENGTH_LIMITS):
+            return None
+        is_empty = self.reference.get_result(statement).num_rows == 0
+        if not re.search(r"alliance\.|bank_0", statement.sql, re.IGNORECASE):
+            return None
+        if is_empty and random.random() >= 0.15:
+            return None
         features = frozenset(generator.expressions.features)
         key_name = random.choice(generator.sources.key_names or [None])
         label = random.choice([name for name, *_ in generator.sources.ctes] or [None])
@@ -159,7 +162,7 @@ class Checker:
         outcome = self._outcome = Outcome(case)
         try:
             self._check_modes(case, outcome)
-        except _VerdictError as error:
+        except VerdictError as error:
             outcome.verdict, outcome.reason = error.args
         return outcome
 
@@ -221,7 +224,7 @@ class Checker:
                 for run in runs:
                     self._compare("parameters", statement, run.table, expected)
                     self._outcome.modes.append("parameters")
-        except _VerdictError:
+        except VerdictError:
             self._outcome.case = replace(self._outcome.case, statement=statement)
             raise
 
@@ -256,34 +259,34 @@ class Checker:
             return run_mode(*arguments)
         except InvalidContractError as error:
             # The query cannot save this step, share this key, or have a parameter there.
-            if mode in ("shared keys", "reuse", "group size", "parameters"):
+            if mode in ("shared keys", "reuse", "group size", "parameters", "optional mechanism"):
                 self._outcome.modes.append(f"invalid with {mode}")
                 return []
-            raise _VerdictError("refused", str(error).partition("\n")[0]) from None
+            raise VerdictError("refused", str(error).partition("\n")[0]) from None
         except RefusedError as error:
             if mode == "group size" and error.reason == "postcondition_failed":
                 return []
             if "no exact form" in str(error):
-                raise _VerdictError("refused", str(error)) from None
+                raise VerdictError("refused", str(error)) from None
             cause = error
             while isinstance(cause, RefusedError) and cause.__context__ is not None:
                 cause = cause.__context__
             statements = [statement, arguments[0]] if mode == "reuse" else [statement]
             if mode == "reuse":  # A saved step is computed in full, even if the query needs less
-                statements.append(_select_step(*arguments[:2]))
+                statements.append(select_step(*arguments[:2]))
                 if self.reference.has_data_error(statements[-1], cause):
                     return []
             if any(self.reference.can_fail(item, cause) for item in statements):
-                raise _VerdictError(
+                raise VerdictError(
                     "undefined", "a failure depends on the evaluation order"
                 ) from None
             if error.member and any(self._has_failing_filter(s, error.member) for s in statements):
-                raise _VerdictError("refused", "an owner's filter fails on a row") from None
+                raise VerdictError("refused", "an owner's filter fails on a row") from None
             if SUM_OVERFLOW_MESSAGE in str(cause) and any(
                 map(self.reference.can_overflow_sum, statements)
             ):
-                raise _VerdictError("undefined", "a sum overflows in some row orders") from None
-            raise _VerdictError("differing", f"{mode}: the run failed: {cause!s:.300}") from None
+                raise VerdictError("undefined", "a sum overflows in some row orders") from None
+            raise VerdictError("differing", f"{mode}: the run failed: {cause!s:.300}") from None
 
     def _has_failing_filter(self, statement, owner):
         """An owner evaluates the approved filter on rows that only other owners' data excludes."""
@@ -302,13 +305,13 @@ class Checker:
                 try:
                     other = self.reference.run(statement, order=order)
                 except QUERY_ERRORS:
-                    raise _VerdictError(
+                    raise VerdictError(
                         "undefined", "a failure depends on the evaluation order"
                     ) from None
                 if find_difference(other, expected, statement.is_ordered):
-                    raise _VerdictError("undefined", "the result depends on the order of the rows")
+                    raise VerdictError("undefined", "the result depends on the order of the rows")
             if find_difference(actual, expected, statement.is_ordered, ignores_spelling=True):
-                raise _VerdictError("differing", f"{mode}: {difference}")
+                raise VerdictError("differing", f"{mode}: {difference}")
             self._outcome.has_other_spelling = True
 
     def _check_reference(self, statement, expected, outcome):
@@ -356,7 +359,7 @@ class Checker:
                 self._load_table(table, self._parts[table.name])
         self._compare("changed cells", statement, run.table, expected)
         if run.releases != original.releases:
-            raise _VerdictError("differing", "changed cells: other bytes were released")
+            raise VerdictError("differing", "changed cells: other bytes were released")
         outcome.modes.append("changed cells")
 
 
@@ -393,7 +396,7 @@ def _use_one_spelling(statement):
     return replace(statement, sql=sql, reference_sql=reference_sql)
 
 
-def _select_step(statement, label):
+def select_step(statement, label):
     """Return a statement for all rows and columns of the CTE `label`."""
     (root,), (query,) = map(parse_statements, (statement.reference_sql, f"FROM {label}"))
     sql = format_query(query | {"cte_map": root["cte_map"]})

@@ -47,6 +47,10 @@ class QueryGenerator:
         else:
             query = self._create_select(self.sources.read_cte(cte_name))
             expressions.parameters = expressions.redraw_parameters()
+        return self._format_statement(query, is_respelled=cte_name is None)
+
+    def _format_statement(self, query, *, is_respelled):
+        expressions = self.expressions
         sql, is_ordered = query.sql, expressions.draw(0.25, "ORDER BY")
         if is_ordered:
             numbers = self._random.sample(range(1, len(query.columns) + 1), len(query.columns))
@@ -56,7 +60,7 @@ class QueryGenerator:
             sql += f" ORDER BY {', '.join(expressions.format_sort_key(str(n)) for n in numbers)}"
         if definitions := ", ".join(definition for _, definition, _ in self.sources.ctes):
             sql = f"WITH {'RECURSIVE ' * ('(node, hops)' in definitions)}{definitions} {sql}"
-        if cte_name is None:
+        if is_respelled:
             sql = respell_statement(expressions, sql)
         names = set(re.findall(r"\$([a-z]+_\d)", sql))
         parameters = {k: value for k, value in expressions.parameters.items() if k in names}

@@ -111,7 +111,9 @@ class SourceGenerator:
 
     def create_table(self):
         table = self._random.choice(self._tables)
-        owner = self._random.choice([None] * 5 + OWNERS)
+        return self.read_table(table, self._random.choice([None] * 5 + OWNERS))
+
+    def read_table(self, table, owner=None):
         row_count = max(1, table.count_rows(owner))
         cardinalities = {"id": row_count, "account": table.cardinality, "booked": 25, "amount": 25}
         columns = [

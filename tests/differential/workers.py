@@ -20,8 +20,23 @@ _REFERENCE_TIMEOUT_SECONDS = 180
 
 
 class Worker:
-    def __init__(self, calls, directory, alliance_directory, is_reducing, is_scaled=False):
-        self._arguments = (calls, directory, alliance_directory, is_reducing, is_scaled)
+    def __init__(
+        self,
+        calls,
+        directory,
+        alliance_directory,
+        is_reducing,
+        is_scaled=False,
+        checker_type=Checker,
+    ):
+        self._arguments = (
+            calls,
+            directory,
+            alliance_directory,
+            is_reducing,
+            is_scaled,
+            checker_type,
+        )
         self._is_reducing = is_reducing
         self._is_target_running = False
         self._process = None
@@ -93,14 +108,14 @@ class _ObservedTarget:
         return call_method if callable(attribute) else attribute
 
 
-def _serve(connection, calls, directory, alliance_directory, is_reducing, is_scaled):
+def _serve(connection, calls, directory, alliance_directory, is_reducing, is_scaled, checker_type):
     tempfile.tempdir = tempfile.mkdtemp(dir=directory)  # Deleted even if this process is killed
     directory = Path(tempfile.tempdir)
     if alliance_directory is None:
         target = InProcessTarget(directory)
     else:
         target = AllianceTarget(LocalAlliance(alliance_directory), directory, is_scaled=is_scaled)
-    checker = Checker(_ObservedTarget(target, connection.send), calls, directory)
+    checker = checker_type(_ObservedTarget(target, connection.send), calls, directory)
     while True:
         request = connection.recv()
         case = request if isinstance(request, Case) else checker.create_case(request)
