@@ -15,6 +15,8 @@ from consentry.wire.records import VOID_PREFIX, get_sequence_key, get_sequence_n
 CLOSED_PREFIX = "closed/"
 # Boot ids are records, so that anti-entropy merges the sets incrementally.
 BOOT_PREFIX = "boot/"
+# A query also finds the votes for keys under this prefix, so their `decide` needs no later append.
+DECISION_PREFIX = "decision/"
 
 
 class Record(Struct, frozen=True, array_like=True):
@@ -114,7 +116,8 @@ class Ledger(Protocol):
 
         `appends` are on a majority when this returns, and before one of `records` is chosen. The
         chosen records are appended in the background, so `read` may miss them at first: `append`
-        them where that matters. A proposal may be chosen after its call has failed.
+        them where that matters. No query misses an audit record, or a key under `DECISION_PREFIX`.
+        A proposal may be chosen after its call has failed.
         """
 
     async def complete_decisions(self, prefix: str) -> None:

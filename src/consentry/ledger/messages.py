@@ -100,6 +100,7 @@ class Difference(Struct, array_like=True, tag=0):
     records: list[Record]
     missing_keys: list[str]
     is_partial: bool = False  # More records differ. The coordinator must repeat the query
+    voted_keys: list[str] = []  # Matches under `DECISION_PREFIX` for which it has only a vote
 
 
 class Promise(Struct, array_like=True, tag=1):

@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from consentry.ledger.interface import DECISION_PREFIX
 from consentry.ledger.messages import (
     FAST_ROUND_NUMBER,
     REPLY_BYTES_MAX,
@@ -50,7 +51,7 @@ class Replica:
         if isinstance(operation, Accept):
             return self._accept(operation), True
         entries, needs_sync = self.select_entries(operation)
-        return self._compare(entries, operation.known, reply_bytes_max), needs_sync
+        return self._compare(entries, operation, reply_bytes_max), needs_sync
 
     def select_entries(self, query: Query) -> tuple[list[Entry], bool]:
         """Return the matches of `query`, and whether they depend on an unsynced write."""
@@ -68,13 +69,37 @@ class Replica:
         synced_sequence = store.commits.synced_sequence
         return entries, any(entry.sequence > synced_sequence for entry in entries)
 
+    def list_voted_keys(self, query: Query, entries: list[Entry]) -> list[str]:
+        """Return the keys whose record may be chosen, and would then join the matches `entries`."""
+        if isinstance(query, ListOpen) or not self.store.registers:
+            return []
+        votes = [
+            register.proposal
+            for key, register in self.store.registers.items()
+            if register.proposal and key.startswith(DECISION_PREFIX) and key not in query.known
+        ]
+        if isinstance(query, ReadKeys):
+            return [vote.key for vote in votes if vote.key in query.keys]
+        if isinstance(query, ReadLast):
+            prefixes = tuple(query.prefixes)
+            return [vote.key for vote in votes if vote.key.startswith(prefixes)]
+        votes = [
+            v for v in votes if v.topic == query.topic and query.is_match(v.key, v.time, v.subject)
+        ]
+        if entries and len(entries) == query.limit:  # Later votes belong to the next page.
+            end = (entries[-1].time, entries[-1].key)
+            votes = [vote for vote in votes if ((vote.time, vote.key) > end) == query.is_descending]
+        return [vote.key for vote in votes]
+
     def _compare(
-        self, entries: list[Entry], known: dict[str, int], remaining_bytes: int
+        self, entries: list[Entry], query: Query, remaining_bytes: int
     ) -> Difference | None:
+        known, voted_keys = query.known, self.list_voted_keys(query, entries)
         checksums = {entry.key: entry.checksum for entry in entries}
-        if checksums == known:
+        if checksums == known and not voted_keys:
             return None
-        difference = Difference([], [key for key in known if key not in checksums])
+        missing_keys = [key for key in known if key not in checksums]
+        difference = Difference([], missing_keys, voted_keys=voted_keys)
         for entry in entries:
             if known.get(entry.key) != entry.checksum:
                 if remaining_bytes <= 0:

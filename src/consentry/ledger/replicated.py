@@ -15,6 +15,7 @@ from consentry.ledger.archive.replication import ArchiveReplication
 from consentry.ledger.clock import MemberClock
 from consentry.ledger.interface import (
     CLOSED_PREFIX,
+    DECISION_PREFIX,
     GuardError,
     LedgerStatus,
     Record,
@@ -70,7 +71,7 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.runtime.environment import Environment
-from consentry.runtime.tasks import TaskSet, retry_while_unavailable
+from consentry.runtime.tasks import TaskSet, gather_or_cancel, retry_while_unavailable
 from consentry.transport.interface import Peer, Transport
 from consentry.wire.records import AUDIT_TOPIC
 
@@ -259,7 +260,8 @@ class ReplicatedLedger:
         _verify_size(appends)
         chosen = await self._proposer.decide(records, appends)
         # The caller may report the decision, after which an audit export must list it.
-        await self.append([record for record in chosen if record.topic == AUDIT_TOPIC])
+        audited = [record for record in chosen if record.topic == AUDIT_TOPIC]
+        await self.append([item for item in audited if not item.key.startswith(DECISION_PREFIX)])
         return chosen
 
     async def complete_decisions(self, prefix: str) -> None:
@@ -401,6 +403,15 @@ class ReplicatedLedger:
         for record in received:
             disputed_keys.add(record.key)
             records[record.key] = min(record, records.get(record.key, record), key=get_precedence)
+        # A majority has voted for a chosen record, so one of these replicas has it or its vote.
+        if voted_keys := {key for item in differences for key in item.voted_keys} - records.keys():
+            lookups = map(self._proposer.find_chosen_record, sorted(voted_keys))
+            for record in filter(None, await gather_or_cancel(lookups)):
+                if not isinstance(query, ListTopic) or query.is_match(
+                    record.key, record.time, record.subject
+                ):
+                    disputed_keys.add(record.key)
+                    records[record.key] = record
         return records, disputed_keys
 
     async def _write_back(self, records: list[Record], disputed_keys: set[str]) -> None:

@@ -158,7 +158,7 @@ MUTATIONS = {
     "cold_start_continues_history": (
         Edit(
             "ledger.replication.recovery:Recovery._start_history",
-            "self._has_waiver()",
+            "self.has_waiver()",
             "history.key",
         ),
         restore_later_backup_after_rollback,

@@ -31,20 +31,27 @@ def test_stopping_node_copies_the_records_that_it_has_missed():
     run_simulation(run_scenario())
 
 
-async def list_decision_without_its_coordinator():
+async def list_decision_without_its_coordinator(record):
     scenario = await Scenario.start(0, 3)
     first, _, last = scenario.machines
-    await first.process.create_task(first.ledger.decide([RECORD]))
+    await first.process.create_task(first.ledger.decide([record]))
     first.pause()
     records = await last.process.create_task(last.ledger.list_records("audit"))
-    scenario.world.require(records == [RECORD], "durability", "a reported decision is not listed")
+    scenario.world.require(records == [record], "durability", "a reported decision is not listed")
 
 
-def test_decided_audit_record_is_listed_by_every_majority():
-    run_simulation(list_decision_without_its_coordinator())
-    edit = Edit("ledger.replicated:ReplicatedLedger.decide", "record.topic == AUDIT_TOPIC", "False")
+@pytest.mark.parametrize(
+    ("key", "edit"),
+    [
+        ("event/0", Edit("ledger.replicated:ReplicatedLedger.decide", "== AUDIT_TOPIC", "is None")),
+        (RECORD.key, Edit("ledger.replica:Replica.list_voted_keys", "== query.topic", "is None")),
+    ],
+)
+def test_decided_audit_record_is_listed_by_every_majority(key, edit):
+    record = Record(key, b"rejected", 0.0, topic="audit")
+    run_simulation(list_decision_without_its_coordinator(record))
     with apply_mutation([edit]), pytest.raises(Violation, match="durability"):
-        run_simulation(list_decision_without_its_coordinator())
+        run_simulation(list_decision_without_its_coordinator(record))
 
 
 def test_end_of_recovery_with_disagreeing_clocks_has_no_effect():

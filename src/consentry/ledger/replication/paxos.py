@@ -100,9 +100,14 @@ class Proposer:
         if not are_appends_stored:
             await self._append(appends)
         if undecided:
-            for record in await asyncio.gather(*map(self._run_classic_rounds, undecided)):
+            results = (self._run_classic_rounds(item.key, item) for item in undecided)
+            for record in filter(None, await asyncio.gather(*results)):
                 chosen[record.key] = record
         return [chosen[proposal.key] for proposal in proposals]
+
+    async def find_chosen_record(self, key: str) -> Record | None:
+        """Return the record that is chosen for `key`. This proposes none, but may complete one."""
+        return self._store.get_record(key) or await self._run_classic_rounds(key, None)
 
     async def complete_abandoned_decisions(self) -> None:
         """Finish decisions whose coordinator failed, so that every chosen record is stored."""
@@ -130,7 +135,7 @@ class Proposer:
         if register is None or register.proposal is None:
             return None
         await self._append(self._store.get_records(register.dependency_keys))
-        return await self._run_classic_rounds(register.proposal)
+        return await self._run_classic_rounds(key, register.proposal)
 
     def _start_fast_rounds(
         self, proposals: list[Record], appends: Sequence[Record]
@@ -143,16 +148,20 @@ class Proposer:
         operations = [Accept(proposal, ballot, keys, generations) for proposal in proposals]
         return append_round, [start_write(operation) for operation in operations]
 
-    async def _run_classic_rounds(self, own_proposal: Record) -> Record:
-        """Return the chosen record. The dependencies of `own_proposal` are on a majority."""
+    async def _run_classic_rounds(self, key: str, own_proposal: Record | None) -> Record | None:
+        """Return the chosen record, or None if there is neither a vote nor `own_proposal`.
+
+        The dependencies of `own_proposal` are on a majority.
+        """
         round_number, get_time = 1, asyncio.get_running_loop().time
         backoff = create_backoff(self._environment.random)
         for _ in range(ATTEMPT_COUNT_MAX):
             ballot = (round_number, self._environment.boot_id, next(self._counter))
             proposal, started_at = own_proposal, get_time()
-            result = await self._quorum.start_write(Prepare(proposal.key, ballot)).future
+            result = await self._quorum.start_write(Prepare(key, ballot)).future
             if isinstance(result, list):
-                proposal = await self._adopt_proposal(result, own_proposal)
+                if (proposal := await self._adopt_proposal(result, own_proposal)) is None:
+                    return None
                 result = await self._quorum.start_write(Accept(proposal, ballot)).future
             if (chosen := self._learn_result(proposal, result)) is not None:
                 return chosen
@@ -160,14 +169,10 @@ class Proposer:
                 raise create_unavailable_error(result)
             if isinstance(result, Rejection):
                 round_number = max(round_number, result.promised[0]) + 1
-                if chosen := await self._wait_for_competing_proposer(
-                    proposal.key, get_time() - started_at
-                ):
+                if chosen := await self._wait_for_competing_proposer(key, get_time() - started_at):
                     return chosen
             await backoff.sleep()
-        raise UnavailableError(
-            f"no value was chosen for key {own_proposal.key!r} in {ATTEMPT_COUNT_MAX} rounds"
-        )
+        raise UnavailableError(f"no value was chosen for key {key!r} in {ATTEMPT_COUNT_MAX} rounds")
 
     async def _wait_for_competing_proposer(self, key: str, round_seconds: float) -> Record | None:
         """Return the chosen record, or None if the competing proposer has not finished in time."""
@@ -179,7 +184,9 @@ class Proposer:
             await asyncio.sleep(min(round_seconds, _CONTENTION_POLL_SECONDS))
         return record
 
-    async def _adopt_proposal(self, outcomes: list[Outcome], own_proposal: Record) -> Record:
+    async def _adopt_proposal(
+        self, outcomes: list[Outcome], own_proposal: Record | None
+    ) -> Record | None:
         """Return the proposal that a quorum's promises allow, with its dependencies stored."""
         promises = [outcome for outcome in outcomes if isinstance(outcome, Promise)]
         proposal = merge_registers(promise.register for promise in promises).proposal
@@ -189,9 +196,9 @@ class Proposer:
         await self._append(dependencies)
         return proposal
 
-    def _learn_result(self, proposal: Record, result: RoundResult) -> Record | None:
+    def _learn_result(self, proposal: Record | None, result: RoundResult) -> Record | None:
         """Return the chosen record, if the `result` of an accept round for `proposal` shows it."""
-        if isinstance(result, list):
+        if isinstance(result, list) and proposal is not None:
             chosen = proposal
         elif isinstance(result, Rejection) and result.records:
             chosen = result.records[0]

@@ -10,6 +10,7 @@ from consentry.ledger.messages import (
     Accept,
     Append,
     ArchiveFailure,
+    Difference,
     Operation,
     Outcome,
     Prepare,
@@ -112,7 +113,9 @@ class Quorum:
             round_.add_failure()
         else:
             query.known = {entry.key: entry.checksum for entry in entries}
-            self._add_local_reply(round_, None, needs_sync)
+            voted_keys = self._replica.list_voted_keys(query, entries)
+            outcome = Difference([], [], voted_keys=voted_keys) if voted_keys else None
+            self._add_local_reply(round_, outcome, needs_sync)
         query.known.update({record.key: compute_checksum(record) for record in received})
         self._enqueue(round_, is_urgent=True)
         return round_, records

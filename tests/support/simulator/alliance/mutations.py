@@ -249,8 +249,8 @@ MUTATIONS = {
                 "write.guarded != guarded",
                 "len(stored_keys)",
             ),
-            # As if the crash had come just before the chosen decision was appended
-            Edit("ledger.replicated:ReplicatedLedger.decide", "== AUDIT_TOPIC", "is None"),
+            # As if the late proposal's read had come just before the votes for the chosen decision
+            Edit("ledger.replica:Replica.list_voted_keys", "not self.store.registers", "True"),
         ],
     ),
     **group_mutations(

@@ -2,9 +2,10 @@
 
 from collections import defaultdict
 
-from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record
+from consentry.ledger.interface import CLOSED_PREFIX, DECISION_PREFIX, GuardError, Record
 
 TOPIC = "permit"
+DECISION_TOPIC = "decision"
 
 
 def get_revocation_key(group):
@@ -57,12 +58,13 @@ class CheckedHistory:
             self._proposals[key].append(value)
         appended_keys = self._appended_keys[value] = [appended_key] if appended_key else []
         self.attempted_keys.update([*keys, *appended_keys])
-        records = [Record(key, value, 0.0) for key in keys]
+        records = [Record(key, value, 0.0, topic=DECISION_TOPIC) for key in keys]
         chosen = await ledger.decide(records, [Record(key, b"", 0.0) for key in appended_keys])
         self.durable_keys.update(appended_keys)
         self._require([item.key for item in chosen] == keys, "agreement", "keys are out of order")
         for record in chosen:
             self.observe_decision(record)
+        self.durable_keys.update(key for key in keys if key.startswith(DECISION_PREFIX))
 
     def observe_decision(self, record):
         expected = self.decisions.setdefault(record.key, record.value)
@@ -93,6 +95,12 @@ class CheckedHistory:
     async def list_records(self, ledger, group):
         expected = self._list_durable(f"permit/{group}/")
         self._check_read(expected, await ledger.list_records(TOPIC, subject=group))
+
+    async def list_decisions(self, ledger, limit, is_descending):
+        durable_keys = self._list_durable(DECISION_PREFIX)
+        page = await ledger.list_records(DECISION_TOPIC, limit=limit, is_descending=is_descending)
+        keys = sorted(durable_keys.union(record.key for record in page), reverse=is_descending)
+        self._check_read(set(keys[:limit]), page)
 
     def _list_durable(self, prefix):
         return {key for key in self.durable_keys if key.startswith(prefix)}

@@ -61,6 +61,9 @@ _EDITS = {
         Edit("ledger.storage.redo_log:RedoLog.__init__", "if self.offset and", "if False and")
     ],
     "no_write_back": [Edit(f"{_LEDGER}._write_back", "record.key in disputed_keys", "False")],
+    "query_ignores_votes": [
+        Edit("ledger.replica:Replica.list_voted_keys", "not self.store.registers", "True")
+    ],
     "promise_ignored": [Edit(_ACCEPT, "ballot < register.promised", "False")],
     "second_fast_vote": [Edit(_ACCEPT, "is_second_vote or", "")],
     "fast_quorum_is_any_majority": [
@@ -90,7 +93,7 @@ _EDITS = {
     ],
     "no_recovery": [  # The first start must still create the member's history.
         Edit(f"{_RECOVERY}._is_sufficient", "if sum(", "if self._history.key or sum("),
-        Edit(f"{_RECOVERY}._start_history", "self._has_waiver()", "history.key"),
+        Edit(f"{_RECOVERY}._start_history", "self.has_waiver()", "history.key"),
     ],
     "recovering_peers_count_as_active": [
         Edit(

@@ -31,6 +31,8 @@ def _draw_operation(random, history, ledger, index):
         (2, history.decide, decided_keys[: random.randint(1, 2)], b"%d" % index, f"side/{index}"),
         (3, history.read, keys),
         (1, history.read_last, "version/"),
+        (1, history.read_last, f"decision/{group}/"),
+        (1, history.list_decisions, random.choice([2, 100]), random.random() < 0.5),
         (1, history.list_open, group),
         (1, history.list_records, group),
     ]
