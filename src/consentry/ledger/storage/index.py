@@ -23,6 +23,7 @@ from consentry.ledger.storage.checksums import (
     is_intact_record,
 )
 from consentry.ledger.storage.group_commit import GroupCommit
+from consentry.ledger.storage.key_filter import KeyFilter
 from consentry.ledger.storage.locators import compute_locator, compute_locator_range, decode_locator
 from consentry.ledger.storage.schema import (
     KIND_EXPRESSION,
@@ -34,6 +35,8 @@ from consentry.ledger.storage.schema import (
 from consentry.model.errors import UnavailableError
 
 CACHE_SIZE_MAX = 1024
+_CACHED_RECORD_COUNT_MAX = 64
+_CACHED_VALUE_BYTES_MAX = 64 << 10
 _LOOKUP_SIZE_MAX = 32
 _LAST_ENTRY_STATEMENT = (
     f"SELECT {HEADER_COLUMNS} FROM records INDEXED BY records_by_locator"
@@ -105,6 +108,8 @@ class RecordIndex:
         # Guards and `read_last` mostly repeat lookups of absent keys, so absence is cached too.
         self.cached_entries: dict[str, Entry | None] = {}
         self._last_entries: dict[str, Entry | None] = {}
+        self._cached_records: dict[int, Record] = {}  # By sequence, of rows in SQLite
+        self._key_filter = KeyFilter(commits)
         sequences = [row[0] for row in self._pending_rows.values()]
         sequences.append(self._read("SELECT max(sequence) FROM records")[0][0] or 0)
         commits.last_sequence = commits.synced_sequence = max(sequences)
@@ -170,6 +175,7 @@ class RecordIndex:
     def clear_caches(self) -> None:
         self.cached_entries.clear()
         self._last_entries.clear()
+        self._cached_records.clear()
 
     def insert_record(self, record: Record, checksum: int) -> int:
         """Insert or replace `record`, and return its sequence."""
@@ -177,14 +183,18 @@ class RecordIndex:
         commits.last_sequence = sequence = commits.last_sequence + 1
         row = create_record_row(sequence, record, checksum)
         commits.write(Table.RECORDS, key, row)
-        self.cached_entries[key] = Entry(*row[:5])
+        self.cached_entries[key] = entry = Entry(*row[:5])
+        self._key_filter.add_key(key)
         if len(self._recent_keys) > len(self._pending_rows) + 64:
             self._recent_keys = sorted(self._pending_rows)
         else:
             insort(self._recent_keys, key)
         end = 0
         while end := key.find("/", end) + 1:
-            self._last_entries.pop(key[:end], None)
+            # A new contract's first decision is the common case, and then needs no query.
+            was_empty = self._last_entries.pop(prefix := key[:end], entry) is None
+            if was_empty and compute_locator(key).startswith(compute_locator(prefix)):
+                self._last_entries[prefix] = entry
         return sequence
 
     def cache_entries(self, keys: Sequence[str]) -> None:
@@ -198,9 +208,13 @@ class RecordIndex:
             if key not in entries:
                 if (row := self._pending_rows.get(key)) is not None:
                     entries[key] = Entry(*row[:5])
-                else:
+                elif self._key_filter.may_contain(key):
                     unknown.append(key)
+                else:
+                    key.encode()  # The redo log could not encode a key that fails here.
+                    entries[key] = self._find_archived_entry(key) if has_archive else None
         for start in range(0, len(unknown), _LOOKUP_SIZE_MAX):
+            self._key_filter.load_page()
             chunk = unknown[start : start + _LOOKUP_SIZE_MAX]
             locators = {key: compute_locator(key) for key in chunk}
             for row in self._read_rows(_get_lookup_statement(len(locators)), [*locators.values()]):
@@ -224,6 +238,16 @@ class RecordIndex:
         return [entry for entry in entries if entry is not None]
 
     def _find_last(self, prefix: str) -> Entry | None:
+        may_have_row = self._key_filter.may_contain_prefix(prefix)
+        entry = self._find_last_row(prefix) if may_have_row else None
+        archived_key = self._archive.find_last_key(prefix)
+        if archived_key is not None and (entry is None or archived_key > entry.key):
+            (entry,) = self.find_entries((archived_key,))
+        if prefix.endswith("/"):  # `insert_record` invalidates only these
+            self._last_entries[prefix] = entry
+        return entry
+
+    def _find_last_row(self, prefix: str) -> Entry | None:
         locator_range = compute_locator_range(prefix)
         self._verify_absence([locator_range[1]])
         rows = self._read_rows(_LAST_ENTRY_STATEMENT, locator_range)
@@ -232,13 +256,7 @@ class RecordIndex:
         start = bisect_left(keys, entry.key if entry else prefix)
         for key in reversed(keys[start : bisect_left(keys, prefix + _LAST_CHARACTER, start)]):
             if compute_locator(key).startswith(compute_locator(prefix)):
-                (entry,) = self.find_entries((key,))
-                break
-        archived_key = self._archive.find_last_key(prefix)
-        if archived_key is not None and (entry is None or archived_key > entry.key):
-            (entry,) = self.find_entries((archived_key,))
-        if prefix.endswith("/"):  # `insert_record` invalidates only these
-            self._last_entries[prefix] = entry
+                return self.find_entries((key,))[0]
         return entry
 
     def find_open_entries(self, *groups: str) -> list[Entry]:
@@ -319,18 +337,30 @@ class RecordIndex:
     def load_record(self, entry: Entry) -> Record:
         if isinstance(entry, _ArchivedEntry):
             return entry.record
-        row = self._pending_rows.get(entry.key)
-        if row is None:
-            statement = "SELECT topic, subject, value FROM records WHERE sequence = ?"
-            if rows := self._read(statement, (entry.sequence,)):
-                (row,) = rows
-                if not is_intact_record(Record(entry.key, row[-1], entry.time), entry.checksum):
-                    raise self._commits.report_corruption(describe_corrupt_row(entry.sequence))
-            elif record := self._archive.find_record(entry.key):  # A checkpoint just pruned it.
-                return record
-            else:
-                raise UnavailableError(f"the ledger's row for key {entry.key!r} has been replaced")
-        return Record(entry.key, row[-1], entry.time, entry.group, row[-3], row[-2])
+        if (row := self._pending_rows.get(entry.key)) is not None:
+            return _create_record(entry, row)
+        if (record := self._cached_records.get(entry.sequence)) is None:
+            record = self._read_record(entry)
+            if len(self._cached_records) == _CACHED_RECORD_COUNT_MAX:
+                self._cached_records.clear()
+            if len(record.value) <= _CACHED_VALUE_BYTES_MAX:
+                self._cached_records[entry.sequence] = record
+        return record
+
+    def _read_record(self, entry: Entry) -> Record:
+        statement = "SELECT topic, subject, value FROM records WHERE sequence = ?"
+        if rows := self._read(statement, (entry.sequence,)):
+            if not is_intact_record(record := _create_record(entry, rows[0]), entry.checksum):
+                raise self._commits.report_corruption(describe_corrupt_row(entry.sequence))
+            return record
+        if archived := self._archive.find_record(entry.key):  # A checkpoint just pruned it.
+            return archived
+        raise UnavailableError(f"the ledger's row for key {entry.key!r} has been replaced")
+
+
+def _create_record(entry: Entry, row: Row) -> Record:
+    """`row` ends with the topic, the subject and the value."""
+    return Record(entry.key, row[-1], entry.time, entry.group, row[-3], row[-2])
 
 
 def _create_topic_statement(query: ListTopic) -> tuple[str, list[object]]:

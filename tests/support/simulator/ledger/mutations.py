@@ -126,6 +126,12 @@ _EDITS = {
         Edit(f"{_RECOVERY}._find_quorum", "setdefault(report.state.boot_hash,", "setdefault(0,")
     ],
     "replayed_log_not_rewritten": [Edit(f"{_COMMITS}.__init__", "database.rewrite_log()", "")],
+    "key_filter_omits_stored_keys": [
+        Edit("ledger.storage.key_filter:KeyFilter.load_page", "(locator,) in rows", "locator in ()")
+    ],
+    "key_filter_omits_new_keys": [
+        Edit("ledger.storage.index:RecordIndex.insert_record", "self._key_filter.add_key(key)", "")
+    ],
     "index_copies_not_compared": [
         Edit(f"{_COMMITS}.read_indexed", "copy_statement == statement", "True")
     ],
