@@ -157,3 +157,6 @@ class Ledger(Protocol):
 
     def add_listener(self, prefix: str, listener: Callable[[Record], None]) -> None:
         """Call `listener` when the local replica first stores a record under `prefix`."""
+
+    def add_batch_listener(self, listener: Callable[[list[Record]], None]) -> None:
+        """Call `listener` once with all records that are new in one iteration of the event loop."""

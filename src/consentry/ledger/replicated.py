@@ -21,6 +21,7 @@ from consentry.ledger.interface import (
     Record,
     get_precedence,
 )
+from consentry.ledger.listeners import Listeners
 from consentry.ledger.messages import (
     CALL_TIMEOUT_SECONDS,
     MESSAGE_BYTES_MAX,
@@ -108,8 +109,7 @@ class ReplicatedLedger:
         self._probe: tuple[asyncio.Task[None], float] | None = None  # With its start time
         self._clock: MemberClock | None = None
         self._main_task: asyncio.Task[None] | None = None
-        self._listeners: list[tuple[str, Callable[[Record], None]]] = []
-        self._listened_prefixes: tuple[str, ...] = ()
+        self._listeners = Listeners()
 
     def start(self, clock: MemberClock | None = None) -> None:
         """Serve the peers and start recovery, which also waits for the member's time."""
@@ -314,8 +314,10 @@ class ReplicatedLedger:
         return list(map(self._store.index.load_record, self._store.index.find_topic_rows(query)))
 
     def add_listener(self, prefix: str, listener: Callable[[Record], None]) -> None:
-        self._listeners.append((prefix, listener))
-        self._listened_prefixes += (prefix,)
+        self._listeners.add_prefix_listener(prefix, listener)
+
+    def add_batch_listener(self, listener: Callable[[list[Record]], None]) -> None:
+        self._listeners.add_batch_listener(listener)
 
     async def _run(self, clock: MemberClock | None) -> None:
         await self._recovery.run()
@@ -323,7 +325,7 @@ class ReplicatedLedger:
         if clock is not None:
             await clock.wait_until_sampled(is_waived=self._recovery.has_waiver())
         self._replica.is_active = True
-        self._store.listeners.append(self._call_listeners)
+        self._store.listeners.append(self._listeners.schedule_calls)
         self._anti_entropy.start()
         self._tasks.start(self.archive.repair_files())
         self._activated.set()
@@ -332,12 +334,6 @@ class ReplicatedLedger:
         if self._quorum.is_fast_voter:
             self._replica.generation = await claim_generation(self._environment, self)
         await self._proposer.complete_abandoned_decisions()
-
-    def _call_listeners(self, record: Record, is_new_key: bool) -> None:
-        if is_new_key and record.key.startswith(self._listened_prefixes):
-            for prefix, listener in self._listeners:
-                if record.key.startswith(prefix):
-                    asyncio.get_running_loop().call_soon(listener, record)
 
     def _list_log(self, peer: Peer, request: LedgerListLog) -> LogPage | Awaitable[LogPage]:
         page = self._log_server.list_log(request)

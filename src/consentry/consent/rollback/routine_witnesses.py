@@ -17,6 +17,7 @@ _RESOLUTION_SECONDS = 1.0
 _CLOCK_SKEW_SECONDS = 2.0  # Between the nodes of the member
 _PEER_COUNT = 3
 _SENT_PREFIX = "witness_sent/"
+_OWN_PREFIXES = (*WITNESS_PREFIXES, _SENT_PREFIX)
 
 
 class RoutineWitnesses:
@@ -29,12 +30,12 @@ class RoutineWitnesses:
         self._has_changes = asyncio.Event()
 
     def start(self) -> None:
-        self._resources.ledger.add_listener("", self._observe_record)
+        self._resources.ledger.add_batch_listener(self._observe_records)
         self._add_change(_START_DELAY_SECONDS)  # The previous boot may have left some.
         self._resources.tasks.start(self._send_witnesses())
 
-    def _observe_record(self, record: Record) -> None:
-        if not record.key.startswith((*WITNESS_PREFIXES, _SENT_PREFIX)):
+    def _observe_records(self, records: list[Record]) -> None:
+        if not all(record.key.startswith(_OWN_PREFIXES) for record in records):
             self._add_change(_DELAY_SECONDS)
 
     def _add_change(self, delay_seconds: float) -> None:
