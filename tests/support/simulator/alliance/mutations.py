@@ -125,8 +125,8 @@ MUTATIONS = {
         refusal_not_recorded=[
             Edit(
                 _RENEW,
-                "return replace(proposal, is_approved=False,",
-                "raise RefusedError(reason, member, message); dict(",
+                'Submit a new contract."',
+                'Submit a new contract."; raise RefusedError(reason, member, message)',
             )
         ],
         dropped_escrow_added_again=[Edit(_RENEW, "escrow in approval.escrows or", "True or")],
