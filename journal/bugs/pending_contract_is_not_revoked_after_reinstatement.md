@@ -1,10 +1,12 @@
 # After a reinstatement, a contract that was revoked while pending reads `pending` or `withdrawn`
 
 - **Found by:** a model-run test of request outcomes.
-- **Symptom:** Its state changes from `revoked` to one of those. No approval is revived, and no data flows.
-- **Cause:** An undecided contract has no scope generations, so its state follows the current ones.
-- **Fix:** Open.
-- **Test:** `tests/integration/api/test_request_outcomes.py::test_pending_contract_stays_revoked_after_a_reinstatement`
-- **Failed attempts:** Storing the generations in the review was designed, not built. If only the state used them, a `revoked`
-  contract could still be approved. If approvals did too, `reinstate` would no longer allow a pending contract's approval, which
-  the officer guide promises and `test_reinstatement_revives_no_endorsement` requires.
+- **Symptom:** Its state changed from `revoked` to one of those, and it could be approved, also by a later rule.
+- **Cause:** An undecided contract had no scope generations, so its state followed the current ones.
+- **Fix:** The review records the generations, and every assessment of an undecided contract uses them. This only adds refusals: an approval
+  still names current, unrevoked generations, so its guards are unchanged. A review of 0.5.0 counts as revoked if a reinstatement has a later time.
+  An escrow counts only while the policy trusts it, as before.
+- **Cost:** One more prefix in a majority read that each assessment already makes. After a reinstatement, the requester submits the contract again.
+- **Test:** `tests/simulation/alliance/test_revoked_reviews.py`, with a mutation.
+- **Failed attempts:** In 0.5.0 this fix was dropped, because a test required that both officers could approve again after a reinstatement. Rejecting
+  each pending contract during the revocation was not built: it would write a record for each, and miss a review that is still in flight.

@@ -87,7 +87,10 @@ def test_approval_refused_in_a_revoked_scope_does_not_follow_the_reinstatement(t
     repeat_call(lambda: users.call_scope("reinstate", *scope))
     with pytest.raises(HTTPError, match="403"):
         post_approval(profile, 1, proposal.run.contract_id, "key")
-    assert_undecided(testbed, users, proposal)
+    time.sleep(STALL_SECONDS)
+    info = testbed.alliance.connect(OWNER, "officer").get_contract(proposal.run.contract_id)
+    assert (info.state, info.decided_by) == ("revoked", ())
+    users.wait_for_run(proposal)
 
 
 def test_copy_of_an_approval_that_took_effect_is_not_refused_after_a_revocation(testbed, users):

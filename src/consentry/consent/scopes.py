@@ -5,9 +5,14 @@ from consentry.model.encoding import decode
 from consentry.policy.evaluation import Evaluation
 from consentry.wire.consent import Scope
 from consentry.wire.contract import Contract
-from consentry.wire.records import ScopeGeneration, ScopeRecord
+from consentry.wire.records import ReviewRecord, ScopeGeneration, ScopeRecord
 
 SCOPE_PREFIX = "scope/"
+
+
+def get_review_prefix(contract_id: str) -> str:
+    """Return the prefix of the contract's reviews. The id of the waiting run follows it."""
+    return f"review/{contract_id}/"
 
 
 def list_scopes(
@@ -36,3 +41,19 @@ def get_generation(scope: Scope, last_record: Record | None) -> tuple[ScopeGener
         return ScopeGeneration(scope, 0), False
     current = decode(last_record.value, ScopeRecord).target
     return current, last_record.key == current.revocation_key
+
+
+def get_pending_generation(
+    scope: Scope, last_record: Record | None, review: Record | None
+) -> tuple[ScopeGeneration, bool]:
+    """Like `get_generation`, for an undecided contract: a revocation since `review` is final."""
+    current, is_revoked = get_generation(scope, last_record)
+    if review is None or last_record is None:
+        return current, is_revoked
+    reviewed = decode(review.value, ReviewRecord).scopes
+    if not reviewed and not is_revoked and review.time < last_record.time:
+        return ScopeGeneration(scope, current.generation - 1), True
+    for item in reviewed:
+        if item.scope == scope and item.generation < current.generation:
+            return item, True
+    return current, is_revoked

@@ -150,6 +150,8 @@ class ScopeRecord(Struct, frozen=True):
 class ReviewRecord(Struct, frozen=True):
     message: str
     expires_at: float
+    # When the contract became pending. Empty in the records of releases up to 0.5.0
+    scopes: tuple[ScopeGeneration, ...] = ()
 
 
 class EndorsementRecord(Struct, frozen=True):

@@ -300,11 +300,6 @@ def test_late_removal_does_not_undo_a_repeated_addition(alliance):
     assert response.status == 409
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a revocation ends a pending contract only when its requester next asks",
-)
 def test_pending_contract_stays_revoked_after_a_reinstatement(alliance):
     run, officer = Cases(alliance).submit_pending_run(), alliance.connect(BANK, "officer")
     purpose = officer.get_contract(run.contract_id).purpose

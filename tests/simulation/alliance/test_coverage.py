@@ -13,7 +13,6 @@ from consentry.model.encoding import encode
 from consentry.model.errors import NotFoundError, RefusalReason, RefusedError, UnavailableError
 from consentry.model.identity import User
 from consentry.model.membership import RosterChange
-from consentry.policy.document import parse_policy
 from consentry.wire.consent import Scope
 from consentry.wire.records import ROSTER_PREFIX, RosterVersion, get_sequence_key
 from tests.simulation.alliance.test_delegation import submit_draft
@@ -21,7 +20,7 @@ from tests.simulation.alliance.test_escrow_work import slow_computations
 from tests.support.simulator.alliance.data import TABLES
 from tests.support.simulator.alliance.scenarios import SCOPE, delay_requests, start_workload
 from tests.support.simulator.alliance.storage import FakeStorage
-from tests.support.simulator.alliance.users import ANALYST, OFFICER, Analyst
+from tests.support.simulator.alliance.users import ANALYST, OFFICER
 from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
 from tests.support.simulator.mutation import Edit, apply_mutation
 from tests.support.simulator.runner import run_simulation
@@ -257,31 +256,6 @@ def test_download_ends_at_expiry(is_reading):
             await asyncio.sleep(12)
             assert fetch.is_closed
             assert not get_machine(workload, OWNERS[0]).ledger.list_open_local(PERMIT_GROUP)
-
-    run_simulation(run_scenario())
-
-
-@pytest.mark.parametrize("kind", ["contract", "purpose"])
-def test_reinstatement_revives_no_endorsement(kind):
-    async def run_scenario():
-        async with start_workload(0) as workload:
-            world, owner = workload.world, get_machine(workload, OWNERS[0])
-            services, call = owner.services, owner.process.create_task
-            policy = parse_policy({"trusted_escrows": [ESCROW], "required_officers": 2})
-            await call(services.policies.apply_policy(OFFICER, policy, 1))
-            analyst = Analyst(world, REQUESTER)
-            await analyst.submit(workload.create_draft())
-            contract_id, second = analyst.status.contract_id, User("second", OFFICER.roles)
-            await call(services.reviews.approve(OFFICER, contract_id))
-            scope = Scope("contract", contract_id) if kind == "contract" else SCOPE
-            officer = workload.officers[OWNERS[0]]
-            generation = await officer.revoke(scope)
-            await asyncio.sleep(30)
-            await officer.reinstate(scope, generation)
-            info = await call(services.reviews.approve(second, contract_id))
-            assert (info.state != "approved", info.decided_by) == (True, ("second",))
-            info = await call(services.reviews.approve(OFFICER, contract_id))
-            assert (info.state, set(info.decided_by)) == ("approved", {"officer", "second"})
 
     run_simulation(run_scenario())
 

@@ -8,6 +8,7 @@ from contextlib import asynccontextmanager
 from msgspec.structs import replace
 
 from consentry.consent.approval.decisions import (
+    Assessment,
     Decisions,
     get_decision_prefix,
 )
@@ -29,6 +30,7 @@ from consentry.consent.messages import (
 from consentry.consent.permits.issuer import Permits, PermitWrite
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
+from consentry.consent.scopes import get_review_prefix
 from consentry.ledger.interface import Record
 from consentry.model.encoding import decode
 from consentry.model.errors import (
@@ -66,11 +68,6 @@ REVIEW_GROUP = "review"
 _PROPOSALS_PER_MEMBER_MAX = 64
 # A `created_at` that is further ahead would extend the limit on `valid_for`.
 _CLOCK_SKEW_SECONDS_MAX = 3600.0
-
-
-def get_review_prefix(contract_id: str) -> str:
-    """Return the prefix of the contract's reviews. The id of the waiting run follows it."""
-    return f"review/{contract_id}/"
 
 
 def _create_approval(
@@ -206,7 +203,7 @@ class Approvals:
             if start_permit_write is not None:  # Only the driver can withdraw a review again.
                 raise ConflictError(f"an officer of {member} has to decide the contract")
             check_columns(self._resources.member, entry.contract, tables)
-            await self._request_review(entry, request.run_id, assessment.evaluation.message)
+            await self._request_review(entry, request.run_id, assessment)
             return None
         else:
             records, appends = self._propose_decision(entry, request, assessment.proposal, tables)
@@ -265,11 +262,15 @@ class Approvals:
             {table.name: table.snapshot_id for table in pinned},
         )
 
-    async def _request_review(self, entry: SignedContract, run_id: str, message: str) -> None:
+    async def _request_review(
+        self, entry: SignedContract, run_id: str, assessment: Assessment
+    ) -> None:
         resources = self._resources
         key = get_review_prefix(entry.contract_id) + run_id
         if resources.ledger.get_local(key) is None:
-            review = ReviewRecord(message, entry.contract.expires_at)
+            review = ReviewRecord(
+                assessment.evaluation.message, entry.contract.expires_at, assessment.proposal.scopes
+            )
             records = [
                 self._contracts.create_record(entry),
                 resources.create_record(key, review, group=REVIEW_GROUP),

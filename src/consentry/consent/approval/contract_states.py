@@ -3,12 +3,12 @@
 from msgspec import Struct
 from msgspec.structs import replace
 
-from consentry.consent.approval.approvals import REVIEW_GROUP, get_review_prefix
+from consentry.consent.approval.approvals import REVIEW_GROUP
 from consentry.consent.approval.decisions import Assessment, Decisions, get_decision_prefix
 from consentry.consent.approval.validity import Validity
 from consentry.consent.contracts import SignedContract
 from consentry.consent.resources import Resources
-from consentry.consent.scopes import SCOPE_PREFIX
+from consentry.consent.scopes import SCOPE_PREFIX, get_review_prefix
 from consentry.ledger.interface import CLOSED_PREFIX, Record, VoidEvent
 from consentry.model.encoding import decode
 from consentry.protocol.approving import get_guard_keys

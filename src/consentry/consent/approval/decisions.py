@@ -11,7 +11,12 @@ from consentry.consent.approval.policies import Policies
 from consentry.consent.approval.schemas import find_rebound_column
 from consentry.consent.contracts import SignedContract
 from consentry.consent.resources import Resources
-from consentry.consent.scopes import get_generation, list_scopes
+from consentry.consent.scopes import (
+    get_generation,
+    get_pending_generation,
+    get_review_prefix,
+    list_scopes,
+)
 from consentry.ledger.interface import GuardError, Record, get_next_void_key
 from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.errors import UnavailableError
@@ -63,6 +68,13 @@ def is_evaluated(decision: DecisionRecord, policy_version: int) -> bool:
     return is_current and decision.policy_version >= policy_version
 
 
+def describe_missing_officers(approval: DecisionRecord, policy: Policy) -> str:
+    """Return the start of a refusal's message if `approval` has too few officers, or else ""."""
+    if 0 < len(approval.officers) < policy.required_officers:
+        return f"required_officers is now {policy.required_officers}, and "
+    return ""
+
+
 @dataclass(frozen=True, slots=True)
 class Assessment:
     """An evaluation under the policy and scope generations that a majority read returned."""
@@ -90,7 +102,8 @@ class Decisions:
         member = self._resources.member
         decision_prefix = get_decision_prefix(entry.contract_id)
         endorsement_prefix = get_endorsement_prefix(entry.contract_id)
-        own_prefixes = [decision_prefix, endorsement_prefix]
+        review_prefix = get_review_prefix(entry.contract_id)
+        own_prefixes = [decision_prefix, endorsement_prefix, review_prefix]
         while True:
             # The scopes depend on the evaluation, so the read confirms the policy afterwards.
             known = self._policies.get_known_policy()
@@ -109,8 +122,9 @@ class Decisions:
             )
             if self._policies.get_known_policy(records.get(POLICY_PREFIX)) is known:
                 break
+        review = None if decision_prefix in records else records.get(review_prefix)
         states = [
-            get_generation(scope, records.get(prefix))
+            get_pending_generation(scope, records.get(prefix), review)
             for scope, prefix in zip(scopes, prefixes, strict=True)
         ]
         decision = None
@@ -385,9 +399,12 @@ class Decisions:
         assessment = await self._assess_renewal(
             entry, decision, is_by_officer=bool(decision.officers)
         )
-        required_count, note = assessment.policy.required_officers, ""
-        if 0 < len(decision.officers) < required_count and assessment.proposal.is_approved:
-            note = f"required_officers is now {required_count}, and "
+        note = (
+            describe_missing_officers(decision, assessment.policy)
+            if assessment.proposal.is_approved
+            else ""
+        )
+        if note:
             # Only a rule can still approve it.
             assessment = await self._assess_renewal(entry, decision, is_by_officer=False)
         proposal = assessment.proposal

@@ -8,7 +8,7 @@ from functools import partial
 from msgspec import Struct
 from msgspec.structs import replace
 
-from consentry.consent.approval.approvals import REVIEW_GROUP, get_review_prefix
+from consentry.consent.approval.approvals import REVIEW_GROUP
 from consentry.consent.approval.contract_states import ContractStates
 from consentry.consent.approval.decisions import Assessment, Decisions
 from consentry.consent.approval.endorsements import (
@@ -22,6 +22,7 @@ from consentry.consent.contracts import Contracts, SignedContract, get_contract_
 from consentry.consent.notifications import notify_requester
 from consentry.consent.refusals import check_expiry, create_unsafe_form_error
 from consentry.consent.resources import Resources
+from consentry.consent.scopes import get_review_prefix
 from consentry.contracts.description import (
     describe_flows,
     describe_terms,

@@ -10,7 +10,8 @@ from consentry.consent.approval.validity import find_local_decision, is_in_force
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.invalidation.holdings import list_covered_contracts
 from consentry.consent.resources import Resources
-from consentry.consent.scopes import get_generation, list_scopes
+from consentry.consent.scopes import get_generation, get_pending_generation, list_scopes
+from consentry.ledger.interface import Record
 from consentry.model.conversion import suggest_name
 from consentry.model.encoding import decode
 from consentry.model.errors import InvalidRequestError, NotFoundError
@@ -140,7 +141,7 @@ class Coverage:
         """Yield the contracts in `scope`, or in any, that an officer can still decide."""
         resources, policy = self._resources, self._policies.get_known_policy().policy
         reviews = await resources.ledger.list_open(REVIEW_GROUP)
-        for contract_id in dict.fromkeys(record.key.split("/")[1] for record in reviews):
+        for contract_id, review in {item.key.split("/")[1]: item for item in reviews}.items():
             if scope is not None and scope.kind == "contract" and scope.name != contract_id:
                 continue
             if resources.ledger.get_last_local(get_decision_prefix(contract_id)) is not None:
@@ -152,14 +153,16 @@ class Coverage:
             if (
                 scope in (None, *scopes)
                 and contract.expires_at > resources.environment.get_time()
-                and not any(self._is_revoked(item) for item in scopes if item != scope)
+                and not any(self._has_ended(review, item, scope) for item in scopes)
             ):
                 yield entry
             await asyncio.sleep(0)  # Local reads do not yield to the event loop
 
-    def _is_revoked(self, scope: Scope) -> bool:
+    def _has_ended(self, review: Record, scope: Scope, ignored_scope: Scope | None) -> bool:
+        """A revocation of `ignored_scope` counts only once it has been reinstated."""
         record = self._resources.ledger.get_last_local(get_scope_prefix(scope))
-        return get_generation(scope, record)[1]
+        is_ignored = scope == ignored_scope and get_generation(scope, record)[1]
+        return not is_ignored and get_pending_generation(scope, record, review)[1]
 
 
 class CoverageReport:
