@@ -62,7 +62,9 @@ def audit(context: click.Context, /, **options: Any) -> None:
 @click.option("--contract", "contract_id", metavar="ID", help="Only records of this contract.")
 @click.option("--kind", help="Such as release, delivery, approval, permit or revocation.")
 @click.option("--table", help="Only releases and loads of this table.")
-@click.option("--destination", metavar="MEMBER", help="Only data and results sent to this member.")
+@click.option(
+    "--destination", metavar="MEMBER[/USER]", help="Only what was sent to this member or user."
+)
 @_since_option
 @_until_option
 @click.option(

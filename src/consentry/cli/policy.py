@@ -67,11 +67,11 @@ def apply(file: Path, is_confirmed: bool) -> None:
     from consentry.client.documents import encode_policy
 
     client, content = connect(), encode_policy(file)
-    base_version = None
+    base_version = effects_digest = None
     if not is_confirmed:
         base_version = _confirm_base_version(client, content)
-        _confirm_effects(client, content)
-    _print_version(client.apply_policy(content, base_version))
+        effects_digest = _confirm_effects(client, content)
+    _print_version(client.apply_policy(content, base_version, expected_effects=effects_digest))
 
 
 @policy.command()
@@ -92,12 +92,19 @@ def proposals() -> None:
 @_yes_option
 def approve(proposal_id: str, is_confirmed: bool) -> None:
     """Apply another officer's proposal, after the same preview as `apply`."""
-    client = connect()
+    client, effects_digest = connect(), None
     for proposal in client.list_policy_proposals():
         if proposal.proposal_id == proposal_id and not is_confirmed:
-            _confirm_effects(client, proposal.policy)
+            effects_digest = _confirm_effects(client, proposal.policy)
             break
-    _print_version(client.approve_policy(proposal_id))
+    _print_version(client.approve_policy(proposal_id, expected_effects=effects_digest))
+
+
+@policy.command()
+@click.argument("proposal_id")
+def reject(proposal_id: str) -> None:
+    """Reject or withdraw a proposal. The current policy becomes a new version, which ends all."""
+    _print_version(connect().reject_policy(proposal_id))
 
 
 def _confirm_base_version(client: "Client", content: bytes) -> int:
@@ -116,12 +123,14 @@ def _confirm_base_version(client: "Client", content: bytes) -> int:
     return current.version
 
 
-def _confirm_effects(client: "Client", document: "Document | bytes") -> None:
+def _confirm_effects(client: "Client", document: "Document | bytes") -> str | None:
+    """Return the digest of the effects that a user at a terminal has seen."""
     effects = client.preview_policy(document)
     if text := _describe_effects(effects):
         print_line(text, stderr=True)
         if sys.stdin.isatty():
             click.confirm("Apply the policy?", abort=True, err=True)
+    return effects.effects_digest if sys.stdin.isatty() else None
 
 
 def _describe_effects(effects: "PolicyPreview") -> str:
@@ -134,6 +143,8 @@ def _describe_effects(effects: "PolicyPreview") -> str:
         if group.count:
             lines.append(f"{label}: {group.count}")
             lines += [f"  {c.contract_id}  {c.title}: {c.message}" for c in group.contracts]
+    if effects.removed_rules:
+        lines.append(f"Rules and templates that it removes: {', '.join(effects.removed_rules)}")
     return "\n".join(lines)
 
 

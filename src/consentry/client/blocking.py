@@ -115,6 +115,7 @@ class Client(BlockingWrapper):
     list_policy_proposals = wrap_coroutine(AsyncClient.list_policy_proposals)
     preview_policy = wrap_coroutine(AsyncClient.preview_policy)
     approve_policy = wrap_coroutine(AsyncClient.approve_policy)
+    reject_policy = wrap_coroutine(AsyncClient.reject_policy)
     apply_policy = wrap_coroutine(AsyncClient.apply_policy)
 
     iter_audit_records = wrap_iterator(AsyncClient.iter_audit_records)

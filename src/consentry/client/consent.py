@@ -199,11 +199,27 @@ class ConsentMethods(ClientBase):
         """Return the looser policies that wait for a second officer."""
         return await self._session.request("GET", "/v1/policy/proposals", list[PolicyProposalInfo])
 
-    async def approve_policy(self, proposal_id: str) -> int:
+    async def approve_policy(self, proposal_id: str, *, expected_effects: str | None = None) -> int:
         """Apply another officer's proposal, and return the new version."""
+        proposal = await self._get_proposal(proposal_id)
+        return await self._put_policy(
+            proposal.text.encode(), proposal.base_version, expected_effects
+        )
+
+    async def reject_policy(self, proposal_id: str) -> int:
+        """Reject or withdraw a proposal, by applying the current policy as the returned version.
+
+        That ends every other proposal too. Raises `ConflictError` if one was applied first.
+        """
+        proposal = await self._get_proposal(proposal_id)
+        return await self._put_policy(
+            (await self.get_policy()).text.encode(), proposal.base_version, None
+        )
+
+    async def _get_proposal(self, proposal_id: str) -> PolicyProposalInfo:
         for proposal in await self.list_policy_proposals():
             if proposal.proposal_id == proposal_id:
-                return await self._put_policy(proposal.text.encode(), proposal.base_version)
+                return proposal
         raise NotFoundError(
             f"no proposal {proposal_id!r} waits; it lapses once a version is applied"
         )
@@ -215,7 +231,11 @@ class ConsentMethods(ClientBase):
         )
 
     async def apply_policy(
-        self, policy: Document | bytes, expected_version: int | None = None
+        self,
+        policy: Document | bytes,
+        expected_version: int | None = None,
+        *,
+        expected_effects: str | None = None,
     ) -> int:
         """Replace the policy and return its version.
 
@@ -224,16 +244,20 @@ class ConsentMethods(ClientBase):
         `PolicyPendingError` if the policy is looser and needs a second officer.
 
         Without `expected_version`, a file whose `# Version` line is outdated is a conflict too.
+        So is a change of the affected contracts since the preview whose `effects_digest` is
+        `expected_effects`.
         """
         content = encode_policy(policy)
         if expected_version is None:
             current = await self.get_policy()
             check_policy_base(content, current)
             expected_version = current.version
-        return await self._put_policy(content, expected_version)
+        return await self._put_policy(content, expected_version, expected_effects)
 
-    async def _put_policy(self, content: bytes, expected_version: int) -> int:
-        query = {"expected_version": expected_version}
+    async def _put_policy(
+        self, content: bytes, expected_version: int, expected_effects: str | None
+    ) -> int:
+        query = {"expected_version": expected_version, "expected_effects": expected_effects}
         info = await self._session.request(
             "PUT", "/v1/policy", PolicyInfo, query=query, content=content
         )

@@ -29,7 +29,7 @@ class DraftForm(Struct, frozen=True):
 
 
 def restore_draft(contract: Contract) -> ContractDraft:
-    """The defaults that `contract` received, such as its escrows, become explicit."""
+    """The defaults that `contract` received become explicit, except its escrows."""
     computation, terms = contract.computation, contract.reuse
     inputs = dict(computation.queries)
     sql = inputs.pop(RESULT_QUERY, None)
@@ -41,7 +41,7 @@ def restore_draft(contract: Contract) -> ContractDraft:
         case_reference=contract.case_reference,
         legal_basis=contract.legal_basis,
         recipients=contract.recipients,
-        escrows=contract.escrows,
+        escrows=() if contract.has_default_escrows else contract.escrows,
         approvers=tuple(name for name in contract.approvers if name not in implied_approvers),
         valid_for=_format_duration(contract.expires_at - contract.created_at),
         max_runs=contract.max_runs,

@@ -19,6 +19,8 @@ from consentry.wire.records import (
 def create_revoked_error(member: str, scope: Scope | None) -> RefusedError:
     # The name of a rule or of another counterparty is the revoking member's own business.
     cause = "" if scope is None else f" (scope: {scope.kind})"
+    if scope is not None and scope.kind == "counterparty":
+        cause += ". A counterparty is any member in owners, approvers, recipients and escrows"
     return RefusedError(
         RefusalReason.REVOKED,
         member,

@@ -106,6 +106,7 @@ class Drafter:
             approvers=approvers,
             recipients=recipients,
             escrows=escrows,
+            has_default_escrows=not draft.escrows,
             computation=computation,
             schema_digests={
                 owner: compute_schema_digest(computation, flows, owner, catalogs[owner].tables)

@@ -111,6 +111,8 @@ class PolicyPreview(Struct, frozen=True):
     rejected: AffectedContracts  # Contracts that wait for an officer
     ended: AffectedContracts  # Approved contracts, whose runs and fetches it would refuse
     needs_second_officer: bool = False  # Applying it would only record a proposal
+    removed_rules: tuple[str, ...] = ()  # The rules and templates of `base_version` that it lacks
+    effects_digest: str = ""  # For `expected_effects`. It changes with the affected contracts
 
 
 class UserInfo(Struct, frozen=True):

@@ -158,6 +158,7 @@ class Contract(Tagged, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     created_at: float
     expires_at: float
     nonce: str
+    has_default_escrows: bool = False  # The draft named none, so a copy chooses them again.
 
     @property
     def recipient_members(self) -> list[str]:

@@ -14,6 +14,7 @@ from click.testing import CliRunner
 from consentry.cli.main import main
 from consentry.devtools.preparation import DEFAULT_POLICY
 from consentry.model.errors import ConflictError
+from tests.support.alliances import wait_for_review
 
 STRICT_POLICY = {**DEFAULT_POLICY, "host_for": []}
 
@@ -111,6 +112,22 @@ def test_officer_can_confirm_an_older_policy_file(alliance, officer, policy_path
     # The command applies the content that it has previewed.
     assert answer_prompt(*command, b"y", lambda: policy_path.write_text("{}"))[1] == 0
     assert officer.get_policy().policy == expected
+
+
+def test_policy_approves_no_contract_that_arrives_during_the_prompt(alliance, officer, tmp_path):
+    def submit_contract():
+        contract = {"purpose": "testing", "owners": ["bank_01"], "sql": "FROM bank_01.cases"}
+        wait_for_review(officer, alliance.connect("bank_01").submit(contract))
+
+    alliance.connect("bank_01", "admin").load_table("cases", pa.table({"id": [1]}))
+    version = officer.apply_policy({**DEFAULT_POLICY, "rules": []})
+    rules = [{"name": "all", "when": "true", "action": "approve"}]
+    (path := tmp_path / "policy.json").write_text(json.dumps({**DEFAULT_POLICY, "rules": rules}))
+    command = (alliance, "officer", ["policy", "apply", path], b"y")
+    submit_contract()
+    assert answer_prompt(*command, submit_contract)[1] == 1
+    assert officer.get_policy().version == version
+    assert answer_prompt(*command)[1] == 0
 
 
 def test_policy_file_that_overwrites_no_change_is_applied(alliance, officer, policy_path):

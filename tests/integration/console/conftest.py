@@ -4,6 +4,8 @@ import pytest
 from playwright.sync_api import expect, sync_playwright
 
 from consentry.client.profile import load_profile
+from tests.support.alliances import wait_for_review, wait_until
+from tests.support.console import submit_contract
 
 POLICY = {
     "trusted_escrows": ["*"],
@@ -70,3 +72,23 @@ def open_console(create_page, alliance):
 def save_screenshot(tmp_path):
     """Screenshots stay in pytest's temporary directory, for review."""
     return lambda page, name: page.screenshot(path=tmp_path / f"{name}.png", full_page=True)
+
+
+@pytest.fixture
+def submit_for_review(alliance):
+    runs = []
+
+    def submit_runs(run_count):
+        fields = {"purpose": "case_review", "owners": ["bank_02"]}
+        sql = "SELECT count(*) FROM bank_02.accounts"
+        runs.extend(
+            submit_contract(alliance, sql, title=f"Case {n}", **fields) for n in range(run_count)
+        )
+        for run in runs:
+            wait_for_review(alliance.connect("bank_02", "officer"), run)
+        return runs
+
+    yield submit_runs
+    for run in runs:
+        run.cancel()
+    wait_until(lambda: not alliance.connect("bank_02", "officer").list_pending())

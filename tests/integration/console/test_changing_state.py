@@ -8,38 +8,9 @@ from playwright.sync_api import expect
 from consentry.client.profile import load_profile
 from consentry.model.errors import PolicyPendingError
 from tests.support.alliances import wait_for_review, wait_until
-from tests.support.console import click, submit_contract
+from tests.support.console import click, hold_request, submit_contract
 
 SQL = "SELECT count(*) FROM bank_01.accounts"
-
-
-@pytest.fixture
-def submit_for_review(alliance):
-    runs = []
-
-    def submit_runs(run_count):
-        fields = {"purpose": "case_review", "owners": ["bank_02"]}
-        sql = "SELECT count(*) FROM bank_02.accounts"
-        runs.extend(
-            submit_contract(alliance, sql, title=f"Case {n}", **fields) for n in range(run_count)
-        )
-        for run in runs:
-            wait_for_review(alliance.connect("bank_02", "officer"), run)
-        return runs
-
-    yield submit_runs
-    for run in runs:
-        run.cancel()
-    wait_until(lambda: not alliance.connect("bank_02", "officer").list_pending())
-
-
-def hold_request(page, pattern, action):
-    """Return the route of the first request that `action` causes, before it is sent."""
-    routes = []
-    page.route(re.compile(pattern), lambda route: routes.append(route), times=1)
-    action()
-    wait_until(lambda: page.wait_for_timeout(10) or routes)
-    return routes[0]
 
 
 def fill_draft(page, sql=SQL):
@@ -84,7 +55,9 @@ def test_closing_the_dialog_stops_a_bulk_decision(alliance, open_console, submit
     route = hold_request(page, "/approve", lambda: click(page, "Approve"))
     page.keyboard.press("Escape")
     route.continue_()
-    expect(page.locator(".notice")).to_contain_text(re.compile(r"Decided 1 of 3 contracts:Case \d"))
+    expect(page.locator(".notice")).to_contain_text(
+        re.compile(r"Decided 1 of 3 contracts:Not sent(Case \d){2}ApprovedCase \d")
+    )
     assert len(alliance.connect("bank_02", "officer").list_pending()) == 2
 
 
@@ -145,6 +118,21 @@ def test_revocation_page_reports_a_lost_reply_and_a_reinstatement(open_console):
     click(page, "Reinstate")
     expect(page.locator("main")).to_contain_text("New approvals are allowed")
     expect(page.locator("main")).not_to_contain_text("released or delivered any more")
+
+
+def test_pending_contract_stays_revoked_after_a_reinstatement(
+    alliance, open_console, submit_for_review
+):
+    [run], officer = submit_for_review(1), alliance.connect("bank_02", "officer_2")
+    officer.revoke(counterparty="bank_01", reason="Under investigation")
+    officer.reinstate(counterparty="bank_01")
+    page = open_console("bank_02", "officer")
+    expect(page.locator("main")).to_contain_text("Nothing to review")
+    assert run.wait(60).reason == "revoked"
+    page = open_console("bank_02", "officer", f"#/contracts/{run.contract_id}")
+    expect(page.locator("main")).to_contain_text(
+        "StateRevokedRevoked byofficer_2Notecounterparty bank_01 was revoked: Under investigation"
+    )
 
 
 def test_misspelled_owner_of_a_file_is_reported_after_an_edit(open_console, tmp_path):

@@ -112,6 +112,7 @@ class Policies:
         expected_version: int | None = None,
         text: str | None = None,
         outcome: RequestOutcome = UNRECORDED,
+        check_effects: Callable[[], Awaitable[None]] | None = None,
     ) -> PolicyVersion:
         """Return the new version. Raises `ConflictError` unless it follows `expected_version`.
 
@@ -125,6 +126,8 @@ class Policies:
             current = await self.get_policy()
             if expected_version in (None, current.version):
                 await self.check_policy(policy)
+                if check_effects is not None:
+                    await check_effects()
                 return await self._create_successor(user, policy, current, text)
             # A caller that sends no `request_id` may be repeating the request that is in force.
             if (expected_version, policy) == (current.version - 1, current.policy):

@@ -16,7 +16,8 @@ from consentry.consent.contracts import Contracts
 from consentry.consent.invalidation.coverage import Coverage
 from consentry.consent.permits.open_permits import PERMIT_GROUP
 from consentry.consent.resources import Resources
-from consentry.model.encoding import decode
+from consentry.model.encoding import compute_digest, decode
+from consentry.model.errors import ConflictError
 from consentry.model.identity import User
 from consentry.policy.document import Policy
 from consentry.wire.api import AffectedContract, AffectedContracts, PolicyPreview
@@ -81,7 +82,30 @@ class PolicyPreviews:
             for items in (effects["approve"], effects["reject"], effects["end"])
         )
         is_proposal = bool(loosenings) and first_officer is None
-        return PolicyPreview(current.version, approved, rejected, ended, is_proposal)
+        contract_ids = [
+            sorted(item.contract_id for item in effects[name])
+            for name in ("approve", "reject", "end")
+        ]
+        names = {entry.name for entry in policy.entries}
+        return PolicyPreview(
+            current.version,
+            approved,
+            rejected,
+            ended,
+            is_proposal,
+            tuple(entry.name for entry in current.policy.entries if entry.name not in names),
+            compute_digest(None if is_proposal else contract_ids),
+        )
+
+    async def check_effects(self, user: User, policy: Policy, expected_effects: str) -> None:
+        """Raise `ConflictError` unless a preview now has the digest `expected_effects`."""
+        preview = await self.preview_policy(user, policy)
+        if preview.effects_digest != expected_effects:
+            raise ConflictError(
+                "the affected contracts have changed since the preview: the policy would now "
+                f"approve {preview.approved.count}, reject {preview.rejected.count} and end "
+                f"{preview.ended.count}. Nothing was applied; preview it again"
+            )
 
     async def _list_dropped_escrows(
         self, contract_id: str, approval: DecisionRecord, renewal: DecisionRecord

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from consentry.consent.approval.decisions import (
     Decisions,
+    describe_missing_officers,
     get_decision_prefix,
     get_origin_key,
     is_evaluated,
@@ -110,7 +111,7 @@ class Validity:
         proposal = DecisionRecord(
             is_approved=evaluation.action == "approve",
             policy_version=approval.policy_version,
-            message=evaluation.message,
+            message=describe_missing_officers(approval, policy) + evaluation.message,
             reason=evaluation.reason,
             conditions=evaluation.conditions,
             escrows=evaluation.escrows,

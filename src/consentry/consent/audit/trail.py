@@ -86,11 +86,14 @@ class AuditLog:
     ) -> list[AuditRecord]:
         """Return up to `limit` matching records beyond `cursor`, with `since <= time < until`."""
         user.require_role("auditor", "officer")
+        recipient = destination if "/" in (destination or "") else None
+        destination = destination and destination.partition("/")[0]
 
         def is_match(item: AuditRecord) -> bool:
             return (
                 kind in (None, item.kind)
                 and destination in (None, item.destination, *item.details.get("key_receivers", ()))
+                and recipient in (None, item.details.get("recipient", "").lower())
                 and (table is None or table.lower() == item.table)
             )
 

@@ -5,8 +5,8 @@ from typing import Annotated, Literal
 from aiohttp import web
 from msgspec import Meta
 
+from consentry.consent.audit.filters import check_names, check_period
 from consentry.consent.audit.trail import AuditLog
-from consentry.model.errors import InvalidRequestError
 from consentry.node.api.contract_ids import resolve_contract_id
 from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
 from consentry.wire.api import Page
@@ -35,19 +35,34 @@ async def list_audit_records(
     cursor: str | None = None,
     limit: Limit = 100,
 ) -> Page[AuditRecord]:
-    """List the audit records that match every given filter, ordered by time."""
-    records = await _create_audit_log(call).list_records(
+    """List the audit records that match every given filter, ordered by time.
+
+    `destination` is a member, or `<member>/<user>` for the deliveries to one user.
+    """
+    check_period(since, until)
+    audit_log, destination = _create_audit_log(call), destination and destination.lower()
+    records = await audit_log.list_records(
         call.user,
         contract_id=contract_id and await resolve_contract_id(call, contract_id),
         kind=kind,
         table=table,
-        destination=destination and destination.lower(),
+        destination=destination,
         since=since,
         until=until,
         cursor=parse_cursor(cursor),
         limit=limit,
         is_descending=order == "desc",
     )
+    if not records and cursor is None:
+        await check_names(
+            audit_log,
+            call.user,
+            kind=kind,
+            table=table,
+            destination=destination,
+            table_names=await call.context.tables.list_tables() if table else (),
+            member_names=[member.name for member in call.context.environment.roster],
+        )
     return create_page(records, limit, lambda record: (record.time, record.key))
 
 
@@ -56,8 +71,7 @@ async def export_audit_trail(
     call: Call, since: UnixTime | None = None, until: UnixTime | None = None
 ) -> web.StreamResponse:
     """Stream the audit trail, or one period of it, hash-chained and signed."""
-    if since is not None and until is not None and since >= until:
-        raise InvalidRequestError(f"since={since} must be before until={until}")
+    check_period(since, until)
     chunks = _create_audit_log(call).iter_export(call.user, since, until)
     first_chunk = await anext(chunks)  # An error up to here still becomes an error response
     response = web.StreamResponse(headers={"Content-Type": EXPORT_MEDIA_TYPE})

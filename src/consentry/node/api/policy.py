@@ -1,5 +1,6 @@
 """Routes for the member's policy."""
 
+from functools import partial
 from typing import Annotated, Any
 
 import msgspec
@@ -24,17 +25,27 @@ async def get_policy(call: Call) -> PolicyInfo:
 
 @router.route("PUT", "/v1/policy")
 async def apply_policy(
-    call: Call, body: Policy, expected_version: Version | None = None
+    call: Call,
+    body: Policy,
+    expected_version: Version | None = None,
+    expected_effects: str | None = None,
 ) -> PolicyInfo:
     """Replace the policy. With `expected_version`, only if that version is the current one.
 
+    With `expected_effects`, only if a preview would still have that `effects_digest`.
     Under `required_officers: 2` a looser policy fails with the code `policy_pending`, and waits as
     a proposal until another officer sends the same policy.
     """
     source = VERSION_COMMENT.sub(b"", await call.request.read()).decode("utf-8-sig")
     text = None if source.lstrip().startswith("{") else source  # JSON has no comments to keep
-    policies = call.context.services.policies
-    applied = await policies.apply_policy(call.user, body, expected_version, text, call.outcome)
+    services, check_effects = call.context.services, None
+    if expected_effects is not None:
+        check_effects = partial(
+            services.policy_previews.check_effects, call.user, body, expected_effects
+        )
+    applied = await services.policies.apply_policy(
+        call.user, body, expected_version, text, call.outcome, check_effects
+    )
     await call.context.services.catalog.announce_change()
     if applied.version > 1:  # The loss of the first version leaves a policy that permits nothing.
         await call.context.services.witnesses.publish()

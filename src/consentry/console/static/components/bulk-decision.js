@@ -4,22 +4,26 @@ import { setChildren, tags } from "../core/dom.js";
 import { formatCount, formatTitle } from "../core/format.js";
 import { encodePath } from "../core/http.js";
 import { callApi } from "../core/session.js";
-import { createField, openFormDialog } from "./forms.js";
-import { createNotice } from "./notices.js";
+import { loadValue, storeValue } from "../core/storage.js";
+import { createReportNotice, sendDecisions } from "./bulk-report.js";
+import { createField, openFormDialog, openMessageDialog } from "./forms.js";
 import { createBulletList, createSubtext } from "./widgets.js";
 
 const { button, div, input, p, textarea } = tags;
 
+const STORAGE_NAME = "selection";
+
 /** Return the table column of the checkboxes, the buttons that act on the selection, and their
  * outcome. `onChange` is called after decisions. Pass each loaded page to `updateSelection`. */
 export function createBulkDecision(onChange) {
-  const selected = new Map(); // By contract id. It outlasts a reload of the table, and its pages
+  const selected = new Map(loadValue(STORAGE_NAME)); // By contract id, across the table's pages
   const actions = div({ class: "row" });
-  const outcome = div();
+  const outcome = div(createReportNotice());
 
-  function selectContract(info, isSelected) {
-    if (isSelected) selected.set(info.contract_id, info);
-    else selected.delete(info.contract_id);
+  function selectContract({ contract_id, title, requester, purpose }, isSelected) {
+    if (isSelected) selected.set(contract_id, { contract_id, title, requester, purpose });
+    else selected.delete(contract_id);
+    storeValue(STORAGE_NAME, [...selected]);
     showActions();
   }
 
@@ -38,50 +42,31 @@ export function createBulkDecision(onChange) {
     for (const info of others) if (info.state !== "pending") selectContract(info, false);
   }
 
-  /** A contract that fails stays selected, and does not stop the others. `signal` stops them. */
-  async function sendDecisions(infos, action, body, signal) {
-    const decidedTitles = [];
-    const failures = [];
-    setChildren(outcome);
-    for (const info of infos) {
-      if (signal.aborted) break;
-      if (!selected.has(info.contract_id)) continue;
-      try {
-        const path = encodePath`contracts/${info.contract_id}`;
-        const { state } = await callApi("GET", path); // The table may be seconds old.
-        if (signal.aborted) break;
-        if (state !== "pending") throw new Error(`it is ${state}`);
-        await callApi("POST", `${path}/${action}`, { body });
-        selectContract(info, false);
-        decidedTitles.push(formatTitle(info.title));
-      } catch (error) {
-        if (error.isRetryable && !signal.aborted) throw error;
-        const doubt = error.isOutcomeUnknown ? " It may have taken effect." : "";
-        failures.push(`${formatTitle(info.title)}: ${error.message}${doubt}`);
-      }
-    }
-    onChange();
-    if (signal.aborted) {
-      const title = `Stopped. Decided ${decidedTitles.length} of ${formatCount(infos.length, "contract")}:`;
-      const details = [createBulletList(decidedTitles), failures.map((text) => p(text))];
-      setChildren(outcome, createNotice("warning", title, details));
-    } else if (failures.length) {
-      throw new Error(`All are decided, except:\n${failures.join("\n")}`);
-    }
-  }
-
   function openDialog(label, submitClass, note) {
     const infos = [...selected.values()];
     const items = infos.map((info) => [
       formatTitle(info.title),
       createSubtext(`${info.requester}, for ${info.purpose}`),
     ]);
+    const progress = p({ class: "muted", role: "status" });
+    function showProgress(info, index) {
+      selectContract(info, false);
+      setChildren(progress, `${index + 1} of ${infos.length} done`);
+    }
+    async function decideContracts(body, signal) {
+      const action = label.toLowerCase();
+      setChildren(outcome);
+      await sendDecisions({ infos, action, body, signal, onProgress: showProgress });
+      if (!outcome.isConnected) return openMessageDialog("Inbox", createReportNotice());
+      setChildren(outcome, createReportNotice());
+      onChange();
+    }
     openFormDialog({
       title: `${label} ${formatCount(selected.size, "contract")}?`,
-      content: [div({ class: "scroll-box" }, createBulletList(items)), note],
+      content: [div({ class: "scroll-box" }, createBulletList(items)), note, progress],
       submitLabel: label,
       submitClass,
-      submit: (values, signal) => sendDecisions(infos, label.toLowerCase(), values, signal),
+      submit: decideContracts,
     });
   }
 

@@ -113,19 +113,19 @@ function openRejectionDialog(info) {
   });
 }
 
-function getApprovalObstacle(info) {
+function getApprovalObstacle(info, policy) {
   if (info.requester === getQualifiedName())
     return "You proposed this contract, so another officer must approve it.";
-  if (info.decided_by.includes(session.name))
+  if (info.decided_by.includes(session.name) && info.decided_by.length < policy.required_officers)
     return "You approved. The policy requires a second officer.";
   return null;
 }
 
-function createActions(info) {
+function createActions(info, policy) {
   if (["approved", "suspended"].includes(info.state))
     return createRevokeLink("contract", info.contract_id, "Revoke…");
   if (info.state !== "pending") return null;
-  const obstacle = getApprovalObstacle(info);
+  const obstacle = getApprovalObstacle(info, policy);
   return [
     obstacle && createNotice("info", obstacle),
     div(
@@ -137,7 +137,8 @@ function createActions(info) {
   ];
 }
 
-export function createDecisionCard(info) {
+/** `policy` is the current policy document. Only the actions of an officer need it. */
+export function createDecisionCard(info, policy) {
   const { max_result_rows: rowCountMax, min_group_size: groupSizeMin, pre, post } = info.conditions;
   const waiver = info.group_size_waiver;
   const isPending = info.state === "pending";
@@ -156,7 +157,7 @@ export function createDecisionCard(info) {
       Postconditions: createExpressions(post),
     }),
     waiver && isPending && createWaiverNotice(waiver),
-    hasRole("officer") && createActions(info),
+    hasRole("officer") && createActions(info, policy),
     hasRole("officer", "auditor") &&
       a(
         { href: `#/audit${encodeQuery({ contract_id: info.contract_id })}` },

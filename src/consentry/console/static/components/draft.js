@@ -3,13 +3,13 @@
 import { escapeCharacter } from "../core/dom.js";
 import { createRandomId, encodeQuery } from "../core/http.js";
 import { callApi, session } from "../core/session.js";
+import { loadValue, storeValue } from "../core/storage.js";
 
 // Characters that JSON leaves unescaped, and that YAML rejects or reads as a line break.
 const YAML_SPECIAL_CHARACTERS = /[\x7f-\x9f\u2028\u2029\ufeff\ufffe\uffff]/g;
 
 const RECEIVED_DRAFT_KEY = "receivedDraft";
-
-const getStorageKey = () => `draft/${session.name}`;
+const STORAGE_NAME = "draft";
 
 export function loadDraft() {
   const emptyDraft = {
@@ -20,7 +20,7 @@ export function loadDraft() {
     sql: "",
     terms: "",
   };
-  const stored = JSON.parse(sessionStorage.getItem(getStorageKey())) ?? storeDraft(emptyDraft);
+  const stored = loadValue(STORAGE_NAME) ?? storeDraft(emptyDraft);
   const text = sessionStorage.getItem(RECEIVED_DRAFT_KEY);
   if (text === null) return stored;
   sessionStorage.removeItem(RECEIVED_DRAFT_KEY);
@@ -35,7 +35,7 @@ export function loadDraft() {
 /** A draft without a `nonce` gets a new one. */
 export function storeDraft(draft) {
   const stored = { ...draft, nonce: draft.nonce ?? createRandomId() };
-  sessionStorage.setItem(getStorageKey(), JSON.stringify(stored));
+  storeValue(STORAGE_NAME, stored);
   return stored;
 }
 
@@ -50,6 +50,11 @@ export async function submitDraft(draft) {
   return run;
 }
 
+export function hasUnsentDraft() {
+  const { isSubmitted, sql, terms } = loadDraft();
+  return !isSubmitted && Boolean(sql || terms);
+}
+
 /** Replace the draft with a contract document in YAML or JSON. */
 export async function importDraft(text) {
   storeDraft(await callApi("POST", "draft-forms", { body: text }));
@@ -59,7 +64,7 @@ export async function importDraft(text) {
 export function getTransferRoute() {
   const draft = loadDraft();
   const isEditing = document.querySelector("[name=sql]") !== null;
-  if (!isEditing && (draft.isSubmitted || !(draft.sql || draft.terms))) return location.hash;
+  if (!isEditing && !hasUnsentDraft()) return location.hash;
   const route = isEditing ? "#/analysis" : location.hash || "#/";
   const query = encodeQuery({ draft: JSON.stringify(draft) });
   return route.includes("?") ? `${route}&${query.slice(1)}` : `${route}${query}`;

@@ -81,12 +81,15 @@ export function openFormDialog({ title, content, submitLabel, submitClass = "pri
   });
 }
 
-export function openErrorDialog(title, error) {
-  if (error.name === "AbortError") return;
+export function openMessageDialog(title, content) {
   openDialog(title, (close) => [
-    createErrorNotice(error),
+    content,
     div({ class: "row end" }, button({ onclick: close }, "Close")),
   ]);
+}
+
+export function openErrorDialog(title, error) {
+  if (error.name !== "AbortError") openMessageDialog(title, createErrorNotice(error));
 }
 
 /** Return a button that is busy while `action` runs, and reports its error in a dialog. */

@@ -1,5 +1,5 @@
 import { createActionButton, createField, createForm, createSelect } from "../components/forms.js";
-import { createEmptyState } from "../components/notices.js";
+import { createEmptyState, createErrorNotice } from "../components/notices.js";
 import { createPagedTable } from "../components/tables.js";
 import {
   createBadge,
@@ -176,6 +176,6 @@ export async function renderPage({ query, signal }) {
       columns: COLUMNS,
       emptyState: createEmptyState("No records", "No record matches these filters."),
       signal,
-    }),
+    }).catch((error) => createErrorNotice(error, "The search failed")),
   ];
 }

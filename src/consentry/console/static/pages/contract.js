@@ -14,7 +14,7 @@ import {
 import { tags } from "../core/dom.js";
 import { formatTime, formatTitle } from "../core/format.js";
 import { encodePath } from "../core/http.js";
-import { callApi, session } from "../core/session.js";
+import { callApi, hasRole, session } from "../core/session.js";
 
 const { code, div, h3 } = tags;
 
@@ -56,9 +56,10 @@ function createDetailsCard(info) {
 }
 
 export async function renderPage({ id, signal }) {
-  const [info, ownTables] = await Promise.all([
+  const [info, ownTables, policyInfo] = await Promise.all([
     callApi("GET", encodePath`contracts/${id}`, { signal }),
     callApi("GET", "tables", { signal }),
+    hasRole("officer") ? callApi("GET", "policy", { signal }) : null,
   ]);
   const { contract } = info;
   const resultColumns = contract.function
@@ -78,7 +79,11 @@ export async function renderPage({ id, signal }) {
         createCard("Who sees the result, and what is kept", createBulletList(info.summary)),
         createComputationCard(contract),
       ),
-      div({ class: "stack sticky" }, createDecisionCard(info), createDetailsCard(info)),
+      div(
+        { class: "stack sticky" },
+        createDecisionCard(info, policyInfo?.policy),
+        createDetailsCard(info),
+      ),
     ),
   ];
 }

@@ -2,7 +2,7 @@ import { createCodeBlock } from "../components/code.js";
 import { createEditor } from "../components/editor.js";
 import { createActionButton, createForm, openFormDialog } from "../components/forms.js";
 import { createNotice } from "../components/notices.js";
-import { createPolicyPreview } from "../components/policy-preview.js";
+import { createPolicyDiff, openApplicationDialog } from "../components/policy-preview.js";
 import { createTable } from "../components/tables.js";
 import {
   createBadge,
@@ -13,12 +13,13 @@ import {
 } from "../components/widgets.js";
 import { setChildren, tags } from "../core/dom.js";
 import { formatNames } from "../core/format.js";
-import { listChangedLines } from "../core/line-diff.js";
 import { reloadRoute } from "../core/router.js";
 import { callApi, hasRole, session } from "../core/session.js";
+import { loadValue, storeValue } from "../core/storage.js";
 
 const { button, code, details, div, p, summary } = tags;
 
+const STORAGE_NAME = "policyDraft";
 const RULE_COLUMNS = [
   ["Name", (rule) => rule.name],
   [
@@ -38,69 +39,60 @@ function describeMembers(patterns = []) {
   return patterns.includes("*") ? "Every member" : formatNames(patterns) || "Nobody";
 }
 
-/** Show what `text` would do, and apply it once the officer confirms. */
-async function openApplicationDialog(text, baseVersion) {
-  const preview = await callApi("POST", "policy/preview", { body: text });
-  const others = (await callApi("GET", "policy/proposals")).filter((item) => item.text !== text);
-  const warnings = others.map(({ user, loosenings }) =>
-    createNotice(
-      "warning",
-      `This ends the waiting proposal of ${user}:`,
-      createBulletList(loosenings),
-    ),
-  );
-  async function applyPolicy() {
-    try {
-      await callApi("PUT", "policy", { query: { expected_version: baseVersion }, body: text });
-    } catch (error) {
-      if (error.code !== "policy_pending") throw error;
-    }
-    reloadRoute();
-  }
-  openFormDialog({
-    title: preview.needs_second_officer
-      ? "Propose this policy to a second officer?"
-      : `Apply this policy as version ${baseVersion + 1}?`,
-    content: [!preview.needs_second_officer && warnings, createPolicyPreview(preview)],
-    submitLabel: "Apply",
-    submitClass: preview.rejected.count + preview.ended.count ? "destructive" : "primary",
-    submit: applyPolicy,
-  });
-}
-
 /** List the lines that a colleague's version has removed from `base` and added to it. */
 function createMergeNotice(base, current, onMerged) {
-  const [baseLines, currentLines] = [base, current].map(({ text }) => text.split("\n"));
-  const changes = listChangedLines(baseLines, currentLines);
   return createNotice(
     "warning",
     `${current.user} applied version ${current.version} while you edited version ${base.version}.`,
     div(
       { class: "stack" },
       p("Your text is unchanged. Merge these changes into it, or it will undo them:"),
-      createCodeBlock(changes.join("\n") || "# No line differs", "yaml"),
+      createPolicyDiff(base.text, current.text),
       details(summary(`Version ${current.version}`), createCodeBlock(current.text, "yaml")),
       div(button({ type: "button", onclick: onMerged }, "I have merged them")),
     ),
   );
 }
 
-function createPolicyForm(base) {
-  const { text } = base;
+function discardDraft() {
+  storeValue(STORAGE_NAME, null);
+  reloadRoute();
+}
+
+/** The draft keeps the version on which it is based, so that a later one must still be merged. */
+function createPolicyForm(info) {
+  const draft = loadValue(STORAGE_NAME);
+  const isRestored = draft !== null && draft.text !== info.text;
+  const { text } = isRestored ? draft : info;
+  let base = isRestored ? draft.base : info;
   const editor = createEditor({ name: "text", label: "Policy as YAML", language: "yaml", text });
+  function storeDraft() {
+    const { value } = editor.querySelector("textarea");
+    storeValue(STORAGE_NAME, value === base.text ? null : { text: value, base });
+  }
+  if (!isRestored) storeValue(STORAGE_NAME, null);
+  editor.addEventListener("input", storeDraft);
+  const draftNotice =
+    isRestored &&
+    createNotice(
+      "info",
+      `This is your unapplied edit of version ${base.version}.`,
+      button({ type: "button", onclick: discardDraft }, "Discard the edit"),
+    );
   const conflict = div();
   async function previewPolicy(values) {
     const current = await callApi("GET", "policy");
     if (current.version !== base.version) {
       const changeBase = () => {
         base = current;
+        storeDraft();
         setChildren(conflict);
       };
       setChildren(conflict, createMergeNotice(base, current, changeBase));
       return conflict.scrollIntoView({ block: "nearest" });
     }
     try {
-      await openApplicationDialog(values.text, base.version);
+      await openApplicationDialog(values.text, base, discardDraft);
     } catch (error) {
       editor.markError(error.message);
       throw error;
@@ -112,22 +104,45 @@ function createPolicyForm(base) {
   );
   return createForm(
     previewPolicy,
+    draftNotice,
     editor,
     conflict,
     div({ class: "row spread" }, note, button({ class: "primary" }, "Preview and apply…")),
   );
 }
 
-function createProposalCard({ proposal_id, base_version, user, loosenings, text }) {
-  const approveProposal = () => openApplicationDialog(text, base_version);
+/** An approval competes for the same version number, so only one of the two takes effect. */
+function openRejectionDialog(label, { version, text }) {
+  openFormDialog({
+    title: `${label} this proposal?`,
+    content: p(
+      `The current policy stays in force, as version ${version + 1}. That ends every waiting proposal.`,
+    ),
+    submitLabel: label,
+    submitClass: "destructive",
+    submit: () =>
+      callApi("PUT", "policy", { query: { expected_version: version }, body: text }).then(
+        reloadRoute,
+      ),
+  });
+}
+
+function createProposalCard({ proposal_id, base_version, user, loosenings, text }, info) {
+  const approveProposal = () =>
+    openApplicationDialog(text, { ...info, version: base_version }, reloadRoute);
+  const isOwn = user === session.name;
+  const label = isOwn ? "Withdraw" : "Reject";
   return createCard(
     `Proposal ${proposal_id} waits for a second officer`,
     p(`${user} proposes a looser policy. It is not applied yet:`),
     createBulletList(loosenings),
     createCodeBlock(text, "yaml"),
     hasRole("officer") &&
-      user !== session.name &&
-      div({ class: "row end" }, createActionButton("Approve and apply…", approveProposal)),
+      div(
+        { class: "row end" },
+        button({ class: "caution", onclick: () => openRejectionDialog(label, info) }, `${label}…`),
+        !isOwn && createActionButton("Approve and apply…", approveProposal),
+      ),
   );
 }
 
@@ -165,7 +180,7 @@ export async function renderPage({ signal }) {
         : "No policy has been applied.",
     ),
     ...(await createLapseNotices(info, signal)),
-    ...proposals.map(createProposalCard),
+    ...proposals.map((proposal) => createProposalCard(proposal, info)),
     createStatistics({
       "Trusted escrows": describeMembers(trusted_escrows),
       "We host jobs for": describeMembers(host_for),

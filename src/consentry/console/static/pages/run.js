@@ -1,4 +1,5 @@
-import { importDraft } from "../components/draft.js";
+import { createCodeBlock } from "../components/code.js";
+import { hasUnsentDraft, importDraft, loadDraft } from "../components/draft.js";
 import { createActionButton, openFormDialog } from "../components/forms.js";
 import { createErrorNotice } from "../components/notices.js";
 import { createResultCard } from "../components/result.js";
@@ -44,6 +45,21 @@ async function openCopy(contractId) {
   openRoute("#/analysis");
 }
 
+async function confirmCopy(contractId) {
+  if (!hasUnsentDraft()) return openCopy(contractId);
+  const { sql, terms } = loadDraft();
+  openFormDialog({
+    title: "Replace your unsent draft?",
+    content: [
+      p("The editor holds a draft that you have not submitted. The copy would replace it."),
+      div({ class: "scroll-box" }, createCodeBlock(sql || terms, sql ? "sql" : "yaml")),
+    ],
+    submitLabel: "Replace the draft",
+    submitClass: "destructive",
+    submit: () => openCopy(contractId),
+  });
+}
+
 function renderRun(run, signal) {
   const canCancel =
     !isFinished(run) && (run.requester === getQualifiedName() || hasRole("officer"));
@@ -64,7 +80,7 @@ function renderRun(run, signal) {
       // A member that only receives the result has no copy of the contract.
       run.requester.startsWith(`${session.member}/`) && [
         a({ class: "button", href: encodePath`#/contracts/${run.contract_id}` }, "View contract"),
-        hasRole("analyst") && createActionButton("Run again…", () => openCopy(run.contract_id)),
+        hasRole("analyst") && createActionButton("Run again…", () => confirmCopy(run.contract_id)),
       ],
       canCancel &&
         button(

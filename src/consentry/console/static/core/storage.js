@@ -1,0 +1,14 @@
+// Values of the signed-in user that outlast a navigation and a reload, until the tab closes.
+
+import { session } from "./session.js";
+
+const getStorageKey = (name) => `${name}/${session.name}`;
+
+/** Return null if no value is stored. */
+export function loadValue(name) {
+  return JSON.parse(sessionStorage.getItem(getStorageKey(name)));
+}
+
+export function storeValue(name, value) {
+  sessionStorage.setItem(getStorageKey(name), JSON.stringify(value));
+}
