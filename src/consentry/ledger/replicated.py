@@ -76,6 +76,7 @@ from consentry.runtime.tasks import TaskSet, gather_or_cancel, retry_while_unava
 from consentry.transport.interface import Peer, Transport
 from consentry.wire.records import AUDIT_TOPIC
 
+_PROBE_INTERVAL_SECONDS = 2.0  # Each waiting client checks its node's readiness more often.
 _SLOW_SYNC_SECONDS = 2.0
 _HUNG_SYNC_SECONDS = 10.0
 
@@ -209,9 +210,11 @@ class ReplicatedLedger:
         return has_disk_fault or self._quorum.has_lost_majority()
 
     def probe_majority(self) -> bool:
-        """Return False if no majority has been writable for seconds. Each call starts a probe."""
+        """Return False if no majority has been writable for seconds. A call may start a probe."""
         now = asyncio.get_running_loop().time()
-        if self._probe is None or self._probe[0].done():
+        if self._probe is None or (
+            self._probe[0].done() and now - self._probe[1] >= _PROBE_INTERVAL_SECONDS
+        ):
             probe = retry_while_unavailable(self._environment.random, self.check_writable)
             self._probe = self._tasks.start(probe), now
         return now - self._probe[1] < CALL_TIMEOUT_SECONDS

@@ -1,6 +1,7 @@
 """A node's health reflects what its ledger operations experience."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -39,6 +40,18 @@ def test_probe_notices_a_paused_majority_and_its_return():
         others[1].resume()
         await asyncio.sleep(10)
         assert first.process.run(first.ledger.probe_majority)
+
+    run_simulation(run_scenario())
+
+
+def test_frequent_readiness_checks_share_their_probes():
+    async def run_scenario():
+        first, *_ = (await Scenario.start(0, 3)).machines
+        with mock.patch.object(first.ledger, "check_writable", wraps=first.ledger.check_writable):
+            for _ in range(100):
+                assert first.process.run(first.ledger.probe_majority)
+                await asyncio.sleep(0.09)
+            assert first.ledger.check_writable.call_count == 5
 
     run_simulation(run_scenario())
 
