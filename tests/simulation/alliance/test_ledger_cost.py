@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 
 import pytest
 
+from consentry.consent.approval.validity import PreviewDeliveries
 from consentry.consent.messages import GetCatalog, RequestPermit
 from consentry.ledger.messages import Accept, Append, LedgerBatch
 from consentry.model.encoding import encode
@@ -64,8 +65,23 @@ def test_owner_needs_one_read_and_three_writes(seed):
                     "coverage": 1,
                     "permit": calls[owner, RequestPermit],  # One for each download
                 }
-            assert counts[REQUESTER].total() <= 10
+            download_count = calls[OWNERS[0], RequestPermit]  # The client may interrupt one.
+            assert counts[REQUESTER].total() <= 8 + 2 * download_count
             del counts[ESCROW]["ReadKeys"]  # One for each chunk after the first
-            assert counts[ESCROW].total() <= 7
+            assert counts[ESCROW].total() <= 3 + 4 * download_count
+
+    run_simulation(run_scenario())
+
+
+def test_status_of_a_finished_run_costs_an_owner_one_read():
+    async def run_scenario():
+        async with start_workload(0, MEMBERS) as workload:
+            analyst = await run_analysis(workload)
+            request = PreviewDeliveries(((analyst.status.contract_id, (), ESCROW),))
+            gateway, owner = (workload.world.list_machines(name)[0] for name in MEMBERS[:2])
+            counts, _ = count_rounds(workload.world)
+            previews = await gateway.process.run(gateway.transport.call, owner.node, request)
+            assert previews[0].refusal is None
+            assert counts[owner.node.member] == {"ReadLast": 1}
 
     run_simulation(run_scenario())

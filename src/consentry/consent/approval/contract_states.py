@@ -46,8 +46,6 @@ class ContractStates:
         if resources.member not in entry.contract.approvers:
             return ContractStatus("hosted")
         prefixes = [get_decision_prefix(entry.contract_id), get_review_prefix(entry.contract_id)]
-        # The node that decided may not have sent its record yet.
-        await resources.ledger.complete_decisions(prefixes[0])
         decision, review = map((await resources.ledger.read_last(prefixes)).get, prefixes)
         if decision is None:
             assessment = await self._decisions.assess_contract(entry, is_by_officer=True)

@@ -303,10 +303,9 @@ class Decisions:
         ledger, member = self._resources.ledger, self._resources.member
         prefix = get_decision_prefix(entry.contract_id)
         if (record := ledger.get_last_local(prefix)) is None:
-            await ledger.complete_decisions(prefix)
             record = (await ledger.read_last([prefix])).get(prefix)
         if record is None:
-            # Retryable, because a decided record is appended in the background.
+            # Retryable, because the proposal may still be in flight.
             raise UnavailableError(f"{member} has not approved contract {entry.contract_id}")
         # No record says which column uses a decision saw, so added uses are evaluated each time.
         is_outdated = contract is not entry.contract

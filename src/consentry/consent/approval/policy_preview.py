@@ -4,7 +4,7 @@ import asyncio
 from collections import defaultdict
 from collections.abc import AsyncIterator
 
-from consentry.consent.approval.decisions import Decisions, get_decision_prefix
+from consentry.consent.approval.decisions import Decisions
 from consentry.consent.approval.policies import Policies
 from consentry.consent.approval.validity import (
     Validity,
@@ -133,8 +133,6 @@ class PolicyPreviews:
                     continue
                 seen_ids.add(contract_id)
                 if (decision := find_local_decision(ledger, contract_id)) is None:
-                    # The node that decided may not have sent its record yet.
-                    await ledger.complete_decisions(get_decision_prefix(contract_id))
                     decision = (await read_decisions(ledger, [contract_id])).get(contract_id)
                 if decision is not None and is_in_force(ledger, decision):
                     yield contract_id, decision

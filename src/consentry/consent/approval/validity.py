@@ -153,15 +153,10 @@ class Validity:
         self, peer: Peer, request: PreviewDeliveries
     ) -> dict[int, DeliveryPreview]:
         resources, member = self._resources, self._resources.member
-        lineages = await self._read_lineages(request)
-        keys = {
-            key: None
-            for lineage in lineages
-            for decision in lineage.values()
-            for key in get_guard_keys(decision)
-        }
-        stored_keys = list(await resources.ledger.read(list(keys)))
-        current = await self._policies.get_policy()
+        id_lists = await self._read_lineages(request)
+        contract_ids = list(dict.fromkeys(chain.from_iterable(id_lists)))
+        decisions, stored_keys, current = await self._read_state(contract_ids)
+        lineages = [{key: decisions[key] for key in ids if key in decisions} for ids in id_lists]
         previews = {}
         for index, lineage in enumerate(lineages):
             result_contract_id, _, escrow = request.results[index]
@@ -195,16 +190,31 @@ class Validity:
             await asyncio.sleep(0)  # Local reads do not yield to the event loop
         return previews
 
-    async def _read_lineages(self, request: PreviewDeliveries) -> list[dict[str, DecisionRecord]]:
-        """Return, for each result, the decisions on its contract and its origins."""
+    async def _read_lineages(self, request: PreviewDeliveries) -> list[list[str]]:
+        """Return, for each result, the ids of its contract and its origins."""
         ledger = self._resources.ledger
         keys = [get_origin_key(item) for _, origin_ids, _ in request.results for item in origin_ids]
         origins = await ledger.read(list(dict.fromkeys(keys)))
         lineages = []
         for contract_id, origin_ids, _ in request.results:
-            # The node that decided may not have sent its record yet.
-            await ledger.complete_decisions(get_decision_prefix(contract_id))
             records = filter(None, map(origins.get, map(get_origin_key, origin_ids)))
             lineages.append([contract_id, *(decode(record.value, str) for record in records)])
-        decisions = await read_decisions(ledger, dict.fromkeys(chain.from_iterable(lineages)))
-        return [{key: decisions[key] for key in ids if key in decisions} for ids in lineages]
+        return lineages
+
+    async def _read_state(
+        self, contract_ids: list[str]
+    ) -> tuple[dict[str, DecisionRecord], list[str], PolicyVersion]:
+        """Return a majority's decisions, those of their guard keys that exist, and its policy.
+
+        The reads share one round if the local replica has the latest decisions.
+        """
+        ledger = self._resources.ledger
+        local_decisions = (find_local_decision(ledger, item) for item in contract_ids)
+        keys = {key for item in filter(None, local_decisions) for key in get_guard_keys(item)}
+        decisions, records, current = await asyncio.gather(
+            read_decisions(ledger, contract_ids),
+            ledger.read(sorted(keys)),
+            self._policies.get_policy(),
+        )
+        other_keys = {key for item in decisions.values() for key in get_guard_keys(item)} - keys
+        return decisions, [*records, *await ledger.read(sorted(other_keys))], current
