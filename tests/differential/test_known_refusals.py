@@ -3,6 +3,7 @@
 import duckdb
 import pytest
 
+from consentry.contracts.description import is_data_failure
 from consentry.model.errors import InvalidContractError, RefusedError
 from tests.differential.datasets import OWNERS
 from tests.differential.in_process import InProcessTarget
@@ -18,7 +19,8 @@ TABLES = {
     "extremes": f"SELECT ({{sign}} * {'9' * 38})::DECIMAL(38) AS amount",
 }
 LAMBDA = "list_transform([count(*)], lambda x: x)"  # The statement then has no generated SQL
-QUERIES = {
+# SQL leaves the order of evaluation open: see "Failing expressions" in docs/sql.md.
+ORDER_DEPENDENT_QUERIES = {
     "sum_overflows_in_another_row_order": """
         SELECT sum(amount) FROM bank_01.kinds k, alliance.extremes WHERE code < 2""",
     "filter_fails_on_a_row_that_a_join_drops": """
@@ -27,6 +29,8 @@ QUERIES = {
     "another_join_order_reaches_a_failing_cast": """
         SELECT count(*) FROM bank_01.payments JOIN bank_01.kinds USING (kind)
         JOIN bank_01.accounts a ON a.id = payee::BIGINT""",
+}
+QUERIES = {
     "asof_right_join": f"""
         SELECT {LAMBDA} FROM bank_01.payments p
         ASOF RIGHT JOIN bank_01.accounts a ON p.id >= a.id""",
@@ -55,7 +59,21 @@ REFUSAL_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the
     [pytest.param(name, marks=() if name in ANSWERED_NAMES else REFUSAL_MARK) for name in QUERIES],
 )
 def test_query_is_answered(tmp_path, name):
-    target, sql = InProcessTarget(tmp_path), QUERIES[name]
+    actual, expected = run_query(tmp_path, QUERIES[name])
+    assert actual == expected
+
+
+@pytest.mark.parametrize("name", ORDER_DEPENDENT_QUERIES)
+def test_expression_that_fails_in_another_order_refuses_the_run(tmp_path, name):
+    actual, expected = run_query(tmp_path, ORDER_DEPENDENT_QUERIES[name])
+    assert len(expected) == 1
+    assert isinstance(actual, RefusedError)
+    assert is_data_failure(actual)
+
+
+def run_query(tmp_path, sql):
+    """Return the rows or the error of a run, and the rows of one DuckDB database."""
+    target = InProcessTarget(tmp_path)
     parameters = select_parameters(sql, PARAMETERS)
     with duckdb.connect(config={"threads": 1}) as reference:
         reference.execute("CREATE SCHEMA bank_01; CREATE SCHEMA alliance")
@@ -70,5 +88,5 @@ def test_query_is_answered(tmp_path, name):
     try:
         actual = target.run_plain(Statement(sql, sql, parameters))[0].table.to_pylist()
     except (InvalidContractError, RefusedError) as error:
-        actual = str(error)
-    assert actual == expected
+        actual = error
+    return actual, expected
