@@ -127,13 +127,11 @@ def describe_part(path):
     return tuple(map(Column, relation.columns, map(str, relation.types)))
 
 
-def create_part_scan(sql, *paths):
-    """Return a scan of `sql` over the Parquet files `paths`."""
-    return replace(
-        create_scan(sql),
-        table_columns=describe_part(str(paths[0])),
-        parts=create_part_files(*paths),
-    )
+def select_value(scan, sql):
+    """Return `scan` with the one output `n`, which is any expression over the table's columns."""
+    names = tuple(column.name for column in scan.table_columns)
+    output = Output(Column("n", "BIGINT"), ScanExpression(sql, "BIGINT", names))
+    return replace(scan, spec=replace(scan.spec, outputs=(output,)))
 
 
 def read_scan(scan):

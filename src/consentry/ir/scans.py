@@ -181,6 +181,12 @@ class ScanSpec(Struct, frozen=True, omit_defaults=True, dict=True, cache_hash=Tr
     def parameters(self) -> frozenset[str]:
         return frozenset(name for item in self._iter_expressions() for name in item.parameters)
 
+    @cached_property
+    def read_columns(self) -> frozenset[str]:
+        """Includes every table column that the scan reads."""
+        names = (name for item in self._iter_expressions() for name in item.columns)
+        return frozenset(names).union(o.column.name for o in self.outputs if o.expression is None)
+
     @property
     def has_run_inputs(self) -> bool:
         """Whether the output depends on a contract's parameters or on join keys."""

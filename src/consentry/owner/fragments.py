@@ -4,6 +4,8 @@ from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import asynccontextmanager
 from functools import partial
 
+from msgspec.structs import replace
+
 from consentry.consent.contracts import Contracts
 from consentry.consent.invalidation.retained_inputs import RetentionTerms
 from consentry.consent.messages import (
@@ -109,6 +111,10 @@ class FragmentSender:
         scans = await stream.run_until_reset(preparation)
         with resources.tables.repair_on_corruption([part for item in scans for part in item.parts]):
             if (buckets := request.buckets) is None:
+                if (byte_count := request.unannounced_bytes_max) is not None:
+                    scans = [
+                        replace(s, unannounced_bytes_max=byte_count // len(scans)) for s in scans
+                    ]
                 estimation = gather_or_cancel(map(resources.engine.estimate_scan, scans))
                 scans = await stream.run_until_reset(estimation)
             else:

@@ -84,6 +84,8 @@ class Scan(Struct, frozen=True):
         1  # Of scans like this one, which the owner's nodes run for the same input
     )
     expected_bytes: int | None = None  # The output's size by an earlier estimate. Spares a sample
+    # An estimate above this costs a second request, and so is worth a sample.
+    unannounced_bytes_max: int | None = None
     cells: CellScan | None = None
     is_selective: bool = False  # A hint that few rows of each part pass the row filter
 

@@ -11,7 +11,7 @@ from consentry.ir.plan import PlanRequest
 from consentry.planner.api import create_plan
 from consentry.tables.mutation_tasks import count_matches, remove_range
 from consentry.tables.parquet_tasks import merge_parts
-from tests.support.engine import create_part_scan, plan_scan, read_scan
+from tests.support.engine import plan_scan, read_scan
 
 ROWS_SQL = """FROM (VALUES
     (1, 'ISMAIL A', TIMESTAMP '2026-01-30 09:00', NULL),
@@ -22,7 +22,7 @@ ROWS_SQL = """FROM (VALUES
 def create_scan(path, sql):
     with duckdb.connect(config={"threads": 1}) as connection:
         connection.execute(f"COPY ({sql}) TO '{path}' (FORMAT parquet, DICTIONARY_SIZE_LIMIT 0)")
-    return create_part_scan("", path)
+    return plan_scan("FROM alliance.t", path)
 
 
 def compute_column(sql, thread_count=1):

@@ -13,13 +13,7 @@ from consentry.model.errors import RefusedError, UnavailableError
 from consentry.model.part_files import BLOCK_BYTES, CorruptPartError
 from consentry.owner.scan.evaluation import count_rows
 from consentry.workers import database
-from tests.support.engine import (
-    create_part_scan,
-    open_workspace,
-    plan_scan,
-    read_scan,
-    wait_until,
-)
+from tests.support.engine import open_workspace, plan_scan, read_scan, select_value, wait_until
 
 ROWS_SQL = "SELECT hash(range) AS a, hash(range, 1) AS b FROM range(200000)"
 
@@ -39,7 +33,7 @@ def flip_bit(path, offset):
 
 
 def test_flipped_bit_in_any_block_fails_the_scan_until_it_is_repaired(part_path):
-    scan = create_part_scan("SELECT a, b FROM source", part_path)
+    scan = plan_scan("SELECT a, b FROM alliance.t", part_path)
     size = part_path.stat().st_size
     # The footer is first, since DuckDB caches it once it is verified.
     for offset in (size - 20, *range(BLOCK_BYTES // 2, size - BLOCK_BYTES, BLOCK_BYTES)):
@@ -59,7 +53,7 @@ def test_truncated_part_fails_a_row_count(part_path, size):
 
 
 def test_intermittent_read_error_never_changes_a_result(part_path, monkeypatch):
-    scan = create_part_scan("SELECT bit_xor(a) AS a, bit_xor(b) AS b FROM source", part_path)
+    scan = plan_scan("SELECT sum(a), sum(b) FROM alliance.t", part_path)
     expected = read_scan(scan)
     generator, pread, outcomes = random.Random(1), os.pread, []
 
@@ -81,20 +75,20 @@ def test_intermittent_read_error_never_changes_a_result(part_path, monkeypatch):
 def test_scan_reads_only_the_blocks_of_its_columns(part_path, monkeypatch):
     pread, sizes = os.pread, []
     monkeypatch.setattr(os, "pread", lambda *call: sizes.append(call[1]) or pread(*call))
-    read_scan(create_part_scan("SELECT bit_xor(a) AS a FROM source", part_path))
+    read_scan(plan_scan("SELECT bit_xor(a) AS a FROM alliance.t", part_path))
     assert 0.5 < sum(sizes) / part_path.stat().st_size < 0.8
 
 
 def test_failed_query_is_not_reported_as_corruption(part_path):
     with pytest.raises(RefusedError):
-        read_scan(create_part_scan("SELECT a::TINYINT AS a FROM source", part_path))
+        read_scan(plan_scan("SELECT a FROM alliance.t WHERE a::TINYINT > 0", part_path))
 
 
 def test_corruption_is_reported_to_the_owner_and_is_retryable_for_the_escrow(run_scenario):
     @run_scenario()
     async def _(escrow, owner):
         path, errors = owner.write_part(ROWS_SQL), []
-        scan = create_part_scan("SELECT a, b FROM source", path)
+        scan = plan_scan("SELECT a, b FROM alliance.t", path)
 
         async def send_scan(stream, request):
             try:
@@ -114,7 +108,9 @@ def test_fragment_cannot_bypass_the_verification(run_scenario):
     @run_scenario()
     async def _(escrow, owner):
         path = owner.write_part(ROWS_SQL)
-        scan = create_part_scan(f"SELECT a FROM read_parquet('{path}')", path)
+        scan = select_value(
+            plan_scan("FROM alliance.t", path), f"(SELECT max(a) FROM read_parquet('{path}'))"
+        )
         async with open_workspace(escrow) as workspace:
             with pytest.raises(RefusedError):
                 await workspace.pull(owner.node, encode(scan))
@@ -124,5 +120,5 @@ def test_fragment_cannot_bypass_the_verification(run_scenario):
 def test_filter_sees_a_nan_that_the_footer_omits(tmp_path, predicate, row_count):
     path = tmp_path / "part"
     pyarrow.parquet.write_table(pyarrow.table({"x": [1.0, float("nan"), 1.0]}), path)
-    scan = create_part_scan(f"SELECT x FROM source WHERE {predicate}", path)
+    scan = plan_scan(f"SELECT x FROM alliance.t WHERE {predicate}", path)
     assert len(read_scan(scan)) == row_count

@@ -18,7 +18,7 @@ from consentry.owner.scan.pruning import match_parts
 from consentry.owner.scan.tasks import list_scan_tasks
 from consentry.workers import database, part_file_system
 from consentry.workers.interface import BucketHash, ScanEstimate
-from tests.support.engine import create_part_scan, describe_part, plan_scan, read_scan
+from tests.support.engine import describe_part, plan_scan, read_scan
 from tests.support.extreme_values import COLUMN_VALUES, OPERATORS, PARAMETERS
 
 # Longer than the bounds that writers and the sender keep. One has a character across byte 64.
@@ -193,7 +193,7 @@ def test_bounds_are_not_taken_from_a_corrupt_footer(daily_paths):
 @pytest.mark.parametrize(("bucket_count", "expected_part_count"), [(5, 1), (160, 4)])
 def test_task_with_more_buckets_scans_more_parts(daily_paths, bucket_count, expected_part_count):
     scan = replace(
-        create_part_scan("FROM source", *daily_paths),
+        plan_scan("FROM alliance.t", *daily_paths),
         bucket_hash=BucketHash("hash(id)", bucket_count, duckdb.__version__),
         estimate=ScanEstimate((1 << 20,) * len(daily_paths), 8, 32),
     )

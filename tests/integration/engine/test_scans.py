@@ -11,13 +11,7 @@ from consentry.model.errors import InvalidRequestError
 from consentry.owner.scan.evaluation import iter_segments
 from consentry.owner.scan.sources import open_source
 from consentry.workers.interface import JoinKeys
-from tests.support.engine import (
-    create_part_files,
-    create_part_scan,
-    create_scan,
-    plan_scan,
-    read_scan,
-)
+from tests.support.engine import create_scan, plan_scan, read_scan, select_value
 
 REDUCED_SCAN = create_scan("SELECT range AS n FROM range(10) WHERE n IN (FROM join_keys)")
 
@@ -45,8 +39,8 @@ def test_hash_table_of_a_reduced_scan_holds_the_keys(tmp_path):
         duckdb.sql("SELECT range AS id FROM range(9000)").to_parquet(str(path))
     keys = JoinKeys(json.dumps(list(map(str, range(500)))).encode(), 500)
     scan = add_keys(plan_scan("SELECT id FROM alliance.t WHERE id IS NOT NULL", *paths), keys)
-    with open_source(scan) as cursor:
-        [(_, plan)] = cursor.execute(f"EXPLAIN {format_scan(scan.spec)}").fetchall()
+    with open_source(scan) as (cursor, source):
+        [(_, plan)] = cursor.execute(f"EXPLAIN {format_scan(scan.spec, source)}").fetchall()
     assert "Join Type: SEMI" in plan
 
 
@@ -111,10 +105,7 @@ def test_null_slots_do_not_disclose_excluded_rows(tmp_path, expression):
     duckdb.sql(
         f"COPY (SELECT range AS id, {value} AS n FROM range(6000)) TO '{path}' (FORMAT parquet)"
     )
-    sql = f"SELECT {expression} AS n FROM source WHERE id >= 1000"
-    scan = replace(
-        create_scan(sql, (("id", "BIGINT"), ("n", "BIGINT"))), parts=create_part_files(path)
-    )
+    scan = select_value(plan_scan("FROM alliance.t WHERE id >= 1000", path), expression)
     [(_, data)] = iter_segments(scan, "bank_01", is_compressed=False)
     assert secret.to_bytes(8, "little")[2:] not in bytes(data)
     assert secret.to_bytes(8, "big")[:6] not in bytes(data)
@@ -135,8 +126,8 @@ def test_stream_holds_no_byte_of_an_excluded_row(tmp_path, row_count):
     ).write_parquet(path)
 
     def read_bytes(excluded_value):
-        sql = f"SELECT c0, c1, c2, c3, c4 FROM source WHERE id <> {excluded_value}"
-        segments = iter_segments(create_part_scan(sql, path), "bank_01", is_compressed=False)
+        sql = f"SELECT c0, c1, c2, c3, c4 FROM alliance.t WHERE id <> {excluded_value}"
+        segments = iter_segments(plan_scan(sql, path), "bank_01", is_compressed=False)
         return b"".join(data for _, data in segments)
 
     assert marker in read_bytes(0)

@@ -6,13 +6,13 @@ import pytest
 from consentry.model.part_files import CorruptPartError
 from consentry.owner.scan import sources
 from consentry.workers import database
-from tests.support.engine import create_part_scan, read_scan
+from tests.support.engine import plan_scan, read_scan
 
 
 def write_part(path, sql):
     database.set_lossless_export(True)
     duckdb.sql(sql).write_parquet(str(path), compression="zstd")
-    return create_part_scan("FROM source WHERE id % 1000 = 1", path)
+    return plan_scan("FROM alliance.t WHERE id % 1000 = 1", path)
 
 
 def measure_table_bytes():

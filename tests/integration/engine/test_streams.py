@@ -26,6 +26,7 @@ from tests.support.engine import (
     create_part_files,
     create_scan,
     open_workspace,
+    select_value,
     wait_until,
 )
 
@@ -160,7 +161,7 @@ def test_missing_part_is_retryable(run_scenario):
     async def _(escrow, owner):
         parts = create_part_files(owner.write_part("SELECT 1 AS n"))
         os.unlink(parts[0].path)
-        scan = msgspec.structs.replace(create_scan("FROM source"), parts=parts)
+        scan = msgspec.structs.replace(select_value(SMALL_SCAN, "n"), parts=parts)
         async with open_workspace(escrow) as workspace:
             with pytest.raises(UnavailableError):
                 await workspace.pull(owner.node, encode(scan))

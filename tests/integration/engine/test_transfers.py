@@ -11,11 +11,12 @@ from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
 from consentry.wire.contract import Conditions
 from consentry.workers.interface import InputEstimate, Job, ScanEstimate, StagedInput
 from tests.support.engine import (
-    create_part_scan,
     create_scan,
     is_in_background,
     open_workspace,
+    plan_scan,
     read_result,
+    select_value,
     wait_until,
 )
 
@@ -33,14 +34,15 @@ def serve_scans(owner):
     owner.engine.serve_streams(send)
 
 
-def create_bulk_scan(owner, part_count, sql="SELECT n FROM source"):
+def create_bulk_scan(owner, part_count, sql="n"):
     """Return a scan of consecutive numbers, whose estimate gives each part a task of its own."""
     paths = [
         owner.write_part(f"SELECT range AS n FROM range({i}000, {i + 1}000)", f"part{i}")
         for i in range(part_count)
     ]
     return replace(
-        create_part_scan(sql, *paths), estimate=ScanEstimate((1000,) * part_count, 8, 100_000)
+        select_value(plan_scan("FROM alliance.t", *paths), sql),
+        estimate=ScanEstimate((1000,) * part_count, 8, 100_000),
     )
 
 
@@ -90,7 +92,7 @@ def test_small_scan_finishes_while_endless_bulk_scans_wait(run_scenario, list_wo
     @run_scenario(thread_count=4)
     async def _(escrow, owner):
         serve_scans(owner)
-        request = encode([create_bulk_scan(owner, 4, SILENT_SQL)])
+        request = encode([create_bulk_scan(owner, 4, f"({SILENT_SQL})")])
         async with open_workspace(escrow) as workspace:
             pulls = [asyncio.create_task(workspace.pull(owner.node, request)) for _ in range(8)]
             await wait_until(lambda: len(list_busy_scanners(list_workers)) == 4)
@@ -185,7 +187,7 @@ def test_killed_scanner_costs_only_its_task(run_scenario, list_workers):
     async def _(escrow, owner):
         serve_scans(owner)
         delay = "(SELECT count(*) FROM range(600000000) WHERE hash(range) = 1)"
-        scan = create_bulk_scan(owner, 4, f"SELECT n + {delay} AS n FROM source")
+        scan = create_bulk_scan(owner, 4, f"n + {delay}")
         async with open_workspace(escrow) as workspace:
             pull = asyncio.create_task(workspace.pull(owner.node, encode([scan])))
             await wait_until(lambda: list_busy_scanners(list_workers))

@@ -10,7 +10,7 @@ from consentry.owner.scan.part_statistics import read_bounds
 from consentry.tables.mutation_tasks import count_matches
 from consentry.workers.database import open_cursor
 from consentry.workers.part_file_system import format_relation, mount_parts
-from tests.support.engine import create_part_scan, read_scan
+from tests.support.engine import plan_scan, read_scan
 
 
 @pytest.fixture
@@ -37,7 +37,7 @@ def paths(tmp_path):
     ],
 )
 def test_filter_selects_the_matching_rows(paths, condition, expected):
-    scan = create_part_scan(f"SELECT n FROM source WHERE {condition}", *paths)
+    scan = plan_scan(f"SELECT n FROM alliance.t WHERE {condition}", *paths)
     table = read_scan(scan)
     assert (table["n"].to_pylist() if table else []) == expected
     assert sum(count_matches(scan.parts, scan.table_columns, condition, 0.0)) == len(expected)
@@ -45,7 +45,7 @@ def test_filter_selects_the_matching_rows(paths, condition, expected):
 
 def test_virtual_columns_locate_the_matching_row(paths):
     scan, names = (
-        create_part_scan("SELECT n FROM source", *paths),
+        plan_scan("SELECT n FROM alliance.t", *paths),
         ["file_index", "file_row_number"],
     )
     with mount_parts(scan.parts), open_cursor() as cursor:
@@ -55,5 +55,5 @@ def test_virtual_columns_locate_the_matching_row(paths):
 
 
 def test_bounds_are_those_of_the_values(paths):
-    scan = create_part_scan("SELECT n FROM source", paths[1])
+    scan = plan_scan("SELECT n FROM alliance.t", paths[1])
     assert read_bounds(scan.parts, scan.table_columns) == [[("high", "tiny"), ("1001", "9009")]]

@@ -125,8 +125,8 @@ class _PartScan:
                 ]
         if not self._cells.fills:
             return None
-        with open_source(replace(self._scan, cells=None)) as cursor:
-            sql = format_scan(spec)
+        with open_source(replace(self._scan, cells=None)) as (cursor, source):
+            sql = format_scan(spec, source)
             table = database.open_scan_reader(cursor, sql, self._values, spec.parameters).read_all()
         if not (row_count := table.num_rows):
             return []
@@ -135,20 +135,21 @@ class _PartScan:
 
     def _evaluate_filter(self) -> int:
         spec = replace(self._scan.spec, outputs=(_ROW_INDEX_OUTPUT,), reduction=None)
-        sql = format_scan(spec)
         is_selected = numpy.zeros(self._row_count, numpy.bool)
-        with open_source(self._scan) as cursor:
+        with open_source(self._scan) as (cursor, source):
+            sql = format_scan(spec, source)
             for batch in database.open_scan_reader(cursor, sql, self._values, spec.parameters):
                 is_selected[view_array(batch.column(0), "<i8")] = True
         return int.from_bytes(numpy.packbits(is_selected, bitorder="little").tobytes(), "little")
 
     def _read_rows(self, columns: Sequence[Column], chunks: range) -> Iterator[pyarrow.RecordBatch]:
-        sql = (
-            f"SELECT {', '.join(quote_identifier(column.name) for column in columns)} FROM source "
-            f"WHERE {ROW_INDEX_COLUMN} >= {chunks.start * CHUNK_ROW_COUNT} "
-            f"AND {ROW_INDEX_COLUMN} < {chunks.stop * CHUNK_ROW_COUNT}"
-        )
-        with open_source(replace(self._scan, join_keys=None)) as cursor:
+        names = ", ".join(quote_identifier(column.name) for column in columns)
+        with open_source(replace(self._scan, join_keys=None)) as (cursor, source):
+            sql = (
+                f"SELECT {names} FROM {source} "
+                f"WHERE {ROW_INDEX_COLUMN} >= {chunks.start * CHUNK_ROW_COUNT} "
+                f"AND {ROW_INDEX_COLUMN} < {chunks.stop * CHUNK_ROW_COUNT}"
+            )
             yield from database.open_scan_reader(cursor, sql, {}, ())
 
     def _create_message(self, selection: int, row_count: int, read_rows: _RowReader) -> PartCells:

@@ -1,8 +1,10 @@
-"""Estimates the work and the output of a scan, from its parts' footers and one sample."""
+"""Estimates the work and the output of a scan, from its parts' footers and a sample."""
 
 import re
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
+from operator import attrgetter
 from typing import Any
 
 import duckdb
@@ -10,12 +12,19 @@ import pyarrow
 from msgspec.structs import replace
 
 from consentry.ir.plan import Column
-from consentry.ir.scan_sql import format_row_count, format_scan
-from consentry.ir.scans import ScanSpec, list_parameters
+from consentry.ir.scan_sql import format_row_count, format_scan, format_where_clause
+from consentry.ir.scans import (
+    SOURCE_RELATION,
+    Comparison,
+    Connective,
+    Predicate,
+    ScanSpec,
+    Term,
+)
 from consentry.model.encoding import compute_digest
 from consentry.model.thresholds import get_thresholds
 from consentry.owner.scan.evaluation import get_parameter_values, hide_engine_errors
-from consentry.owner.scan.pruning import match_parts
+from consentry.owner.scan.pruning import PartMatch, match_parts
 from consentry.owner.scan.sources import open_source
 from consentry.runtime.cache import LruCache
 from consentry.workers import database
@@ -23,9 +32,16 @@ from consentry.workers.interface import Scan, ScanEstimate
 
 _NARROW_TYPE = re.compile(r"BOOLEAN|.*INT|U?INTEGER|FLOAT|DOUBLE|DECIMAL.*\)|DATE|TIME[A-Z_ ]*")
 _NARROW_VALUE_BYTES, _WIDE_VALUE_BYTES = 8, 20
+_TIME_TYPES = ("DATE", "TIMESTAMP")
+# With more candidates, a time window covers all parts but its first and its last.
+_COUNTED_PART_COUNT_MAX = 2
+_UNSAMPLED_BYTES_MAX = 1 << 20  # No escrow can make an owner sample less
 
-# By digest of the `ScanSpec`, blob id and declared columns
-_sample_sizes: LruCache[tuple[str, str, tuple[Column, ...]], int] = LruCache(4096)
+_Formatter = Callable[[str], str]  # Returns a query over the given relation
+_Measure = Callable[[pyarrow.Table], int]
+
+# By digest of the statement, its parts and their columns
+_measurements: LruCache[str, int] = LruCache(4096)
 
 
 def estimate_scan(scan: Scan, member: str) -> ScanEstimate:
@@ -33,30 +49,10 @@ def estimate_scan(scan: Scan, member: str) -> ScanEstimate:
     with hide_engine_errors(scan.spec, member):
         matches = match_parts(scan, values)
     row_counts = [match.row_count * match.is_candidate for match in matches]
-    output_row_bytes: float = _estimate_row_bytes(scan.spec.columns)
-    candidates = [index for index, row_count in enumerate(row_counts) if row_count]
-    if scan.expected_bytes is not None:
+    if scan.expected_bytes is None:
+        output_row_bytes = _estimate_output_row_bytes(scan, matches, values)
+    else:
         output_row_bytes = scan.expected_bytes / max(sum(row_counts), 1)
-    # The actual size of one part's output is known as early as a sample would be.
-    elif (
-        len(candidates) > 1
-        and sum(row_counts) * output_row_bytes > get_thresholds().sampled_output_bytes_min
-    ):
-        # A time window covers its middle part entirely.
-        index = candidates[len(candidates) // 2]
-        spec = scan.spec.omit_terms(matches[index].proved_terms)
-        sampled_scan = replace(scan, spec=spec, parts=(scan.parts[index],))
-        sample = _Sample(sampled_scan, row_counts[index], values)
-        # Only a logged release may tell the escrow of a failure, which depends on the rows.
-        with suppress(duckdb.Error, pyarrow.ArrowException, OSError, MemoryError):
-            # Counting reads only the filter's columns, and settles a selective scan.
-            if spec.has_run_inputs:
-                output_row_bytes *= sample.measure_selectivity()
-            is_large = (
-                sum(row_counts) * output_row_bytes > get_thresholds().sampled_output_bytes_min
-            )
-            if not spec.has_run_inputs or (is_large and not _has_known_width(scan.spec)):
-                output_row_bytes = sample.measure_output_row_bytes()
     names = {name for term in scan.spec.terms for name in term.expression.columns}
     filter_row_bytes = _estimate_row_bytes(c for c in scan.table_columns if c.name in names)
     return ScanEstimate(
@@ -67,37 +63,117 @@ def estimate_scan(scan: Scan, member: str) -> ScanEstimate:
     )
 
 
+def _estimate_output_row_bytes(
+    scan: Scan, matches: Sequence[PartMatch], values: Mapping[str, Any]
+) -> float:
+    """Refine an upper bound, with one statement at a time, until it is small."""
+    pairs = zip(scan.parts, matches, strict=True)
+    candidates = [(part, match) for part, match in pairs if match.is_candidate and match.row_count]
+    row_count = sum(match.row_count for _, match in candidates)
+    row_bytes: float = _estimate_row_bytes(scan.spec.columns)
+    window_share, bytes_min = 1.0, get_thresholds().sampled_output_bytes_min
+    if scan.unannounced_bytes_max is not None:
+        bytes_min = min(bytes_min, max(scan.unannounced_bytes_max, _UNSAMPLED_BYTES_MAX))
+
+    def is_large() -> bool:
+        return row_count * window_share * row_bytes > bytes_min
+
+    if not is_large():
+        return row_bytes
+    is_counted = len(candidates) <= _COUNTED_PART_COUNT_MAX
+    # Only a logged release may tell the escrow of a failure, which depends on the rows.
+    with suppress(duckdb.Error, pyarrow.ArrowException, OSError, MemoryError):
+        windows = [
+            _PartWindow(replace(scan, parts=(part,)), match, values)
+            for part, match in (candidates if is_counted else [candidates[len(candidates) // 2]])
+        ]
+        if is_counted:
+            window_share = sum(window.row_count for window in windows) / row_count
+        sample = max(windows, key=attrgetter("row_count"))
+        if sample.row_count and is_large():
+            # Counting reads only the filter's columns, and settles a selective scan.
+            row_bytes *= sample.measure_selectivity()
+            if is_large() and not _has_known_width(scan.spec):
+                row_bytes = sample.measure_output_row_bytes()
+    return window_share * row_bytes
+
+
 def _has_known_width(spec: ScanSpec) -> bool:
     """Return whether the output's size follows from the number of rows that pass the filter."""
     is_narrow = all(_NARROW_TYPE.fullmatch(column.type) for column in spec.columns)
     return is_narrow and not spec.is_grouped
 
 
-class _Sample:
-    """The first rows of one part."""
+def _find_window_terms(spec: ScanSpec) -> dict[int, Term]:
+    """Return, by index, the terms that compare a time. Rows are often in the order of that time."""
 
-    def __init__(self, scan: Scan, part_row_count: int, values: Mapping[str, Any]) -> None:
-        self._scan = scan
-        self._row_count = min(part_row_count, get_thresholds().sample_row_count)
-        self._values = values
+    def compares_time(predicate: Predicate | None) -> bool:
+        if isinstance(predicate, Connective):
+            return any(map(compares_time, predicate.operands))
+        return isinstance(predicate, Comparison) and predicate.column.type.startswith(_TIME_TYPES)
+
+    return {
+        index: term
+        for index, term in enumerate(spec.terms)
+        if len(term.expression.columns) == 1 and not term.can_fail and compares_time(term.predicate)
+    }
+
+
+class _PartWindow:
+    """The rows of one part that are within the filter's time window. The first are its sample."""
+
+    def __init__(self, scan: Scan, match: PartMatch, values: Mapping[str, Any]) -> None:
+        spec = scan.spec.omit_terms(match.proved_terms)
+        window_terms = _find_window_terms(spec)
+        self._scan, self._values = replace(scan, spec=spec), values
+        self._spec = spec.omit_terms(window_terms)
+        self.row_count = match.row_count
+        self._window_terms = terms = list(window_terms.values())
+        if terms:
+            scan = replace(scan, spec=ScanSpec(spec.table, (), (), tuple(terms)), join_keys=None)
+            format_query = partial(format_row_count, terms)
+            self.row_count = _measure_query(scan, format_query, values, _get_count)
+        self._sample_row_count = min(self.row_count, get_thresholds().sample_row_count)
 
     def measure_selectivity(self) -> float:
-        terms = self._scan.spec.terms
-        sql = format_row_count(terms)
-        return int(self._run_query(sql, list_parameters(terms))[0][0].as_py()) / self._row_count
+        if not (where_clause := format_where_clause(self._spec.terms, self._spec.key_match)):
+            return 1.0
+        scan = replace(self._scan, spec=replace(self._scan.spec, outputs=(), reduction=None))
+        return self._measure_sample(
+            scan, lambda sample: f"SELECT count(*) FROM {sample}{where_clause}", _get_count
+        )
 
     def measure_output_row_bytes(self) -> float:
-        spec = self._scan.spec
-        key = compute_digest(spec), self._scan.parts[0].blob_id, self._scan.table_columns
-        if (byte_count := _sample_sizes.get(key)) is None:
-            byte_count = int(self._run_query(format_scan(spec), spec.parameters).nbytes)
-            if not spec.has_run_inputs:
-                _sample_sizes.put(key, byte_count)
-        return byte_count / self._row_count
+        format_query = partial(format_scan, self._spec)
+        return self._measure_sample(self._scan, format_query, attrgetter("nbytes"))
 
-    def _run_query(self, sql: str, parameter_names: Iterable[str]) -> pyarrow.Table:
-        with open_source(self._scan, self._row_count) as cursor:
-            return database.open_scan_reader(cursor, sql, self._values, parameter_names).read_all()
+    def _measure_sample(self, scan: Scan, format_query: _Formatter, measure: _Measure) -> float:
+        clauses = f"{format_where_clause(self._window_terms)} LIMIT {self._sample_row_count}"
+        total = _measure_query(
+            scan, lambda source: format_query(f"(FROM {source}{clauses})"), self._values, measure
+        )
+        return total / self._sample_row_count
+
+
+def _measure_query(
+    scan: Scan, format_query: _Formatter, values: Mapping[str, Any], measure: _Measure
+) -> int:
+    """The query must have the columns and the parameters that `scan.spec` reads."""
+    spec = scan.spec
+    key = compute_digest((format_query(SOURCE_RELATION), scan.parts, scan.table_columns))
+    if (result := _measurements.get(key)) is None:
+        with open_source(scan) as (cursor, source):
+            reader = database.open_scan_reader(
+                cursor, format_query(source), values, spec.parameters
+            )
+            result = measure(reader.read_all())
+        if not spec.has_run_inputs:
+            _measurements.put(key, result)
+    return result
+
+
+def _get_count(table: pyarrow.Table) -> int:
+    return int(table[0][0].as_py())
 
 
 def _estimate_row_bytes(columns: Iterable[Column]) -> int:

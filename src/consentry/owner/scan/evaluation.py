@@ -1,7 +1,8 @@
 """Evaluates a fragment over an owner's Parquet parts."""
 
 import contextlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
 from typing import Any
 
 import duckdb
@@ -12,7 +13,7 @@ from consentry.ir.scan_sql import format_row_count, format_scan
 from consentry.ir.scans import OWNER_PARAMETER, ScanSpec, list_parameters
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
 from consentry.owner.scan.lookups import format_lookup_source
-from consentry.owner.scan.sources import open_source, open_view
+from consentry.owner.scan.sources import open_source
 from consentry.streams.buckets import encode_buckets, format_bucket_query
 from consentry.streams.codec.segments import EncodedSegment
 from consentry.streams.key_lists import create_join_keys, format_key_list_sql
@@ -35,8 +36,8 @@ def iter_bucket_segments(
     names = spec.parameters.union(bucket_hash.parameters if bucket_hash else ())
     with hide_engine_errors(spec, member):
         lookup_sql = format_lookup_source(scan, values)
-        with open_view(scan, lookup_sql) if lookup_sql else open_source(scan) as cursor:
-            sql = format_bucket_query(format_scan(spec), bucket_hash)
+        with open_source(scan, lookup_sql) as (cursor, source):
+            sql = format_bucket_query(format_scan(spec, source), bucket_hash)
             sql = format_exact_query(cursor, sql, values, spec.columns, is_lossless=True)
             with database.open_scan_reader(cursor, sql, values, names) as reader:
                 yield from encode_buckets(reader, bucket_hash, is_compressed, spec.is_unordered)
@@ -44,19 +45,25 @@ def iter_bucket_segments(
 
 def count_rows(scan: Scan, member: str) -> int:
     terms = scan.spec.stated_terms
-    sql = format_row_count(terms)
-    return int(_fetch_row(scan, sql, list_parameters(terms), member)[0])
+    row = _fetch_row(scan, partial(format_row_count, terms), list_parameters(terms), member)
+    return int(row[0])
 
 
 def collect_keys(scan: Scan, member: str) -> JoinKeys | None:
     """The reduction of `scan.spec` must be a `KeySet`."""
-    sql = format_key_list_sql(format_scan(scan.spec))
-    return create_join_keys(*_fetch_row(scan, sql, scan.spec.parameters, member))
+
+    def format_query(source: str) -> str:
+        return format_key_list_sql(format_scan(scan.spec, source))
+
+    return create_join_keys(*_fetch_row(scan, format_query, scan.spec.parameters, member))
 
 
-def _fetch_row(scan: Scan, sql: str, parameter_names: Iterable[str], member: str) -> list[Any]:
-    with hide_engine_errors(scan.spec, member), open_source(scan) as cursor:
-        values = get_parameter_values(scan, member)
+def _fetch_row(
+    scan: Scan, format_query: Callable[[str], str], parameter_names: Iterable[str], member: str
+) -> list[Any]:
+    """`format_query` receives the relation of the table's rows."""
+    with hide_engine_errors(scan.spec, member), open_source(scan) as (cursor, source):
+        sql, values = format_query(source), get_parameter_values(scan, member)
         table = database.open_scan_reader(cursor, sql, values, parameter_names).read_all()
         return [column[0].as_py() for column in table.columns]
 

@@ -11,8 +11,8 @@ import duckdb
 from msgspec.structs import replace
 
 from consentry.ir.scan_sql import format_where_clause
-from consentry.ir.scans import SOURCE_RELATION, ScanSpec, list_parameters
-from consentry.owner.scan.sources import format_source, open_view
+from consentry.ir.scans import ScanSpec, list_parameters
+from consentry.owner.scan.sources import format_source, list_read_columns, open_source
 from consentry.wire.retention import ROW_INDEX_COLUMN
 from consentry.workers import database
 from consentry.workers.interface import Scan
@@ -32,13 +32,14 @@ def format_lookup_source(scan: Scan, values: Mapping[str, Any]) -> str | None:
         or (matches := _find_matches(scan, values)) is None
     ):
         return None
+    columns = list_read_columns(scan)
     queries = (
-        f"SELECT {database.format_casts(scan.table_columns)} "
-        f"FROM {format_relation([scan.parts[part_index]], scan.table_columns, [ROW_INDEX_COLUMN])} "
+        f"SELECT {database.format_casts(columns)} "
+        f"FROM {format_relation([scan.parts[part_index]], columns, [ROW_INDEX_COLUMN])} "
         f"WHERE {ROW_INDEX_COLUMN} IN ({', '.join(map(str, row_indexes))})"
         for part_index, row_indexes in sorted(matches.items())
     )
-    return " UNION ALL ".join(queries) or format_source((), scan.table_columns)
+    return " UNION ALL ".join(queries) or format_source((), columns)
 
 
 def _is_lookup(spec: ScanSpec) -> bool:
@@ -48,16 +49,15 @@ def _is_lookup(spec: ScanSpec) -> bool:
 def _find_matches(scan: Scan, values: Mapping[str, Any]) -> dict[int, list[int]] | None:
     """Return row indexes by part index. Stop and return None as soon as there are too many."""
     indexes = f"{_PART_INDEX_COLUMN}, {ROW_INDEX_COLUMN}"
-    casts = database.format_casts(scan.table_columns)
-    relation = format_relation(
-        scan.parts, scan.table_columns, [_PART_INDEX_COLUMN, ROW_INDEX_COLUMN]
-    )
-    view_sql = f"SELECT {casts}, {indexes} FROM {relation}"
+    columns = list_read_columns(scan)
+    casts = database.format_casts(columns)
+    relation = format_relation(scan.parts, columns, [_PART_INDEX_COLUMN, ROW_INDEX_COLUMN])
+    rows_sql = f"SELECT {casts}, {indexes} FROM {relation}"
     limit = _MATCH_COUNT_PER_PART_MAX * len(scan.parts)
     terms = scan.spec.terms
-    sql = f"SELECT {indexes} FROM {SOURCE_RELATION}{format_where_clause(terms)} LIMIT {limit}"
     try:
-        with open_view(replace(scan, join_keys=None), view_sql) as cursor:
+        with open_source(replace(scan, join_keys=None), rows_sql) as (cursor, source):
+            sql = f"SELECT {indexes} FROM {source}{format_where_clause(terms)} LIMIT {limit}"
             reader = database.open_scan_reader(cursor, sql, values, list_parameters(terms))
             table = reader.read_all()
     except (duckdb.Error, OSError):  # Such as a cast of a row that the scan's other filters drop

@@ -93,7 +93,7 @@ class Scanners:
         parts = tuple(part for task in tasks for part in task.scan.parts)
         # Nearly every row of the target matches a source that is about as large.
         source_bytes_max = min(max(target_bytes / 4, _KEY_SOURCE_BYTES_MIN), _KEY_SOURCE_BYTES_MAX)
-        # The estimate of one part ignores the row filter.
+        # The keys of one part are cheap to collect, whatever its size.
         source_bytes = scan.estimate_output_bytes() if len(parts) > 1 else 0
         if source_bytes > source_bytes_max or cost > max(
             _CHEAP_KEY_SCAN_COST, OUTPUT_COST_FACTOR * target_bytes

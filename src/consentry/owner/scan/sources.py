@@ -1,4 +1,4 @@
-"""Runs statements with DuckDB over an owner's Parquet parts, as the relation `source`."""
+"""Runs statements with DuckDB over an owner's Parquet parts."""
 
 import contextlib
 import re
@@ -8,7 +8,7 @@ from dataclasses import dataclass
 import duckdb
 
 from consentry.ir.plan import JOIN_KEY_COUNT_MAX, Column
-from consentry.ir.scans import JOIN_KEYS_RELATION
+from consentry.ir.scans import JOIN_KEYS_RELATION, SOURCE_RELATION
 from consentry.model.errors import InvalidRequestError
 from consentry.model.part_files import PartFile
 from consentry.model.sql import quote_identifier
@@ -18,7 +18,7 @@ from consentry.workers import database
 from consentry.workers.interface import JOIN_KEY_BYTES_MAX, Scan
 from consentry.workers.part_file_system import format_relation, mount_parts
 
-_IDLE_VIEW_COUNT_MAX = 32
+_SMALL_TABLE_COUNT_MAX = 32
 _DECODED_BYTES_MAX = 48 << 20  # Of all tables together. One may have half of it
 _COLUMN_BYTES_MIN = 256 << 10  # DuckDB's block size
 _FIXED_WIDTH_TYPE = re.compile(
@@ -28,55 +28,68 @@ _FIXED_WIDTH_TYPE = re.compile(
 
 
 @dataclass(slots=True)
-class _View:
-    sql: str
+class _SmallTable:
     cursor: database.Cursor
+    is_reused: bool = False
     decoded_bytes: int | None = None  # 0 if it turned out not to fit
 
 
-_idle_views: list[_View] = []  # Newest first
-
-
-def open_source(
-    scan: Scan, row_count_max: int | None = None
-) -> contextlib.AbstractContextManager[database.Cursor]:
-    sql = format_source(scan.parts, scan.table_columns, has_row_index=scan.cells is not None)
-    if row_count_max is not None:
-        return open_view(scan, f"{sql} LIMIT {row_count_max}")
-    is_small = (
-        0
-        < sum(part.byte_count for part in scan.parts)
-        <= get_thresholds().decoded_table_stored_bytes_max
-    )
-    return open_view(scan, sql, may_decode=is_small)
+# By parts, columns and whether rows have their index. The least recently used is first.
+_small_tables: dict[tuple[tuple[PartFile, ...], tuple[Column, ...], bool], _SmallTable] = {}
 
 
 @contextlib.contextmanager
-def open_view(scan: Scan, sql: str, *, may_decode: bool = False) -> Iterator[database.Cursor]:
-    """Yield a connection in which `source` is `sql`. It is reused unless the body fails.
+def open_source(scan: Scan, sql: str | None = None) -> Iterator[tuple[database.Cursor, str]]:
+    """Yield a connection that has the join keys of `scan`, and the SQL relation of its rows.
 
-    With `may_decode`, the second use replaces the view with a table. Parts are immutable.
+    `sql` is a query over the parts of `scan` that replaces those rows.
     """
-    index = next((i for i, item in enumerate(_idle_views) if item.sql == sql), None)
-    view = _View(sql, database.open_cursor()) if index is None else _idle_views.pop(index)
-    with contextlib.ExitStack() as on_failure, mount_parts(scan.parts):
-        cursor = on_failure.enter_context(view.cursor)
-        if index is None:
-            cursor.execute(f"CREATE TEMP VIEW source AS {sql}")
-        elif may_decode and view.decoded_bytes is None:
-            view.decoded_bytes = _decode_source(cursor, scan.table_columns)
-        with _bind_join_keys(cursor, scan):
-            yield cursor
+    stored_bytes = sum(part.byte_count for part in scan.parts)
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(mount_parts(scan.parts))
+        if sql is None and 0 < stored_bytes <= get_thresholds().decoded_table_stored_bytes_max:
+            table = stack.enter_context(_open_small_table(scan))
+            cursor, is_decoded = table.cursor, bool(table.decoded_bytes)
+        else:
+            cursor, is_decoded = stack.enter_context(database.open_cursor()), False
+        stack.enter_context(_bind_join_keys(cursor, scan))
+        if is_decoded:
+            yield cursor, SOURCE_RELATION
+        else:
+            sql = sql or format_source(scan.parts, list_read_columns(scan), scan.cells is not None)
+            yield cursor, f"({sql})"
+
+
+def list_read_columns(scan: Scan) -> Sequence[Column]:
+    """Return at least one column. DuckDB takes 0.1 ms to bind each, even if it is not read."""
+    columns = [column for column in scan.table_columns if column.name in scan.spec.read_columns]
+    return columns or scan.table_columns[:1]
+
+
+@contextlib.contextmanager
+def _open_small_table(scan: Scan) -> Iterator[_SmallTable]:
+    """The second use decodes the parts, which are immutable. A failure discards the table."""
+    key = scan.parts, scan.table_columns, scan.cells is not None
+    table = _small_tables.pop(key, None) or _SmallTable(database.open_cursor())
+    with contextlib.ExitStack() as on_failure:
+        on_failure.enter_context(table.cursor)
+        if table.is_reused and table.decoded_bytes is None:
+            table.decoded_bytes = _decode_source(
+                table.cursor, format_source(*key), scan.table_columns
+            )
+        yield table
+        if scan.join_keys is not None:
+            table.cursor.execute(f"DROP TABLE {JOIN_KEYS_RELATION}")
         on_failure.pop_all()
-    _idle_views.insert(0, view)
-    while len(_idle_views) > _IDLE_VIEW_COUNT_MAX or (
-        sum(item.decoded_bytes or 0 for item in _idle_views) > _DECODED_BYTES_MAX
+    table.is_reused, _small_tables[key] = True, table
+    while len(_small_tables) > _SMALL_TABLE_COUNT_MAX or (
+        sum(item.decoded_bytes or 0 for item in _small_tables.values()) > _DECODED_BYTES_MAX
     ):
-        _idle_views.pop().cursor.close()
+        _small_tables.pop(next(iter(_small_tables))).cursor.close()
 
 
-def _decode_source(cursor: database.Cursor, columns: Sequence[Column]) -> int:
-    """Return an upper bound of the table's size, or 0 if `source` remains a view."""
+def _decode_source(cursor: database.Cursor, sql: str, columns: Sequence[Column]) -> int:
+    """Copy `sql` into a table. Return an upper bound of its size, or 0 if there is no table."""
     texts = [column for column in columns if not _FIXED_WIDTH_TYPE.fullmatch(column.type)]
     if any(column.type != "VARCHAR" for column in texts):
         return 0
@@ -84,13 +97,12 @@ def _decode_source(cursor: database.Cursor, columns: Sequence[Column]) -> int:
     sizes = [f"{len(columns)}::BIGINT * ({_COLUMN_BYTES_MIN} + 16 * count(*))"]
     sizes += (f"coalesce(sum(strlen({quote_identifier(item.name)})), 0)" for item in texts)
     try:
-        (row,) = cursor.execute(f"SELECT {', '.join(sizes)} FROM source").fetchall()
+        (row,) = cursor.execute(f"SELECT {', '.join(sizes)} FROM ({sql})").fetchall()
         if (byte_count := int(sum(row))) > _DECODED_BYTES_MAX // 2:
             return 0
-        cursor.execute("CREATE TEMP TABLE decoded AS FROM source")
+        cursor.execute(f"CREATE TEMP TABLE {SOURCE_RELATION} AS {sql}")
     except duckdb.Error:  # The scan may not read the column that fails
         return 0
-    cursor.execute("DROP VIEW source; ALTER TABLE decoded RENAME TO source")
     return byte_count
 
 
@@ -109,7 +121,6 @@ def format_source(
 
 @contextlib.contextmanager
 def _bind_join_keys(cursor: database.Cursor, scan: Scan) -> Iterator[None]:
-    """If the body fails, the table ends with `cursor`."""
     keys, key_match = scan.join_keys, scan.spec.key_match
     if keys is None or key_match is None:
         yield
@@ -134,4 +145,3 @@ def _bind_join_keys(cursor: database.Cursor, scan: Scan) -> Iterator[None]:
     # DuckDB has no row count for parts with a declared schema, and would build on their side.
     with database.disable_optimizers("build_side_probe_side"):
         yield
-    cursor.execute(f"DROP TABLE {JOIN_KEYS_RELATION}")
