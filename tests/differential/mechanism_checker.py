@@ -21,7 +21,10 @@ from tests.differential.running import (
 
 
 class MechanismChecker(Checker):
-    """Its target is an `AllianceTarget` on an alliance with low thresholds."""
+    """Its target is an `AllianceTarget` on an alliance with low thresholds.
+
+    A case's `later` statement returns the joined rows behind its query.
+    """
 
     describe_tables = staticmethod(describe_mechanism_tables)
 
@@ -29,13 +32,14 @@ class MechanismChecker(Checker):
         combination = get_combination(seed)
         label = None if combination.step == "no step" else f"saved_{seed}"
         generator = MechanismQueryGenerator(random, self._tables, self._calls, combination)
-        statement = generator.create_mechanism_statement(label)
+        statement, joined_rows = generator.create_mechanism_statements(label)
+        self.reference.get_result(joined_rows)
         if label:
-            self.reference.get_result(select_step(statement, label))
+            self.reference.get_result(select_step(joined_rows, label))
         if self.reference.get_result(statement).num_rows == 0:
             return None
         features = frozenset(generator.expressions.features)
-        return Case(seed, statement, features, generator.key_name, label, statement)
+        return Case(seed, statement, features, generator.key_name, label, joined_rows)
 
     def _check_modes(self, case, outcome):
         requested, statement = get_combination(case.seed), case.statement
@@ -45,7 +49,7 @@ class MechanismChecker(Checker):
             "purpose": purpose,
             "escrows": [STAGED_ESCROW if requested.layout == "stages" else ESCROW],
         }
-        step = case.label and select_step(statement, case.label)
+        step = case.label and select_step(case.later, case.label)
         saving = {"reuse": {"save": [case.label]}}
         fields = common | ({"share_join_keys": [case.key_name]} if case.key_name else {})
         group_size = GROUP_SIZES["limited"] if requested.group_size == "guard" else None
@@ -61,9 +65,14 @@ class MechanismChecker(Checker):
         if used.step == "save":  # Reads the saved rows, if the conditions allow it
             self._run_and_compare(case, step, common)
         if group_size:  # Fails unless the guard refuses this run
-            sql = statement.sql.replace(".limited ", ".unreachably_limited ")
-            refused = replace(statement, sql=sql, reference_sql=sql)
+            refused = _replace_table(statement, "limited", "unreachably_limited")
             self._run_and_compare(case, refused, fields, GROUP_SIZES["unreachably_limited"])
+        else:
+            self._run_and_compare(case, case.later, fields)
+            if requested.reduction == "key check":
+                self._run_and_compare(
+                    case, _replace_table(case.later, "targets", "shifted"), fields
+                )
         if excluded := used.list_pairs() & EXCLUDED_PAIRS:
             raise VerdictError("differing", f"the run combined {format_pairs(excluded)}")
         outcome.modes += format_pairs(used.list_pairs())
@@ -123,3 +132,8 @@ class MechanismChecker(Checker):
             "save" if requested.step == "save" and self._target.has_saved_step(run) else step,
             requested.group_size,
         )
+
+
+def _replace_table(statement, name, other_name):
+    sql = statement.sql.replace(f"alliance.{name} ", f"alliance.{other_name} ")
+    return replace(statement, sql=sql, reference_sql=sql)

@@ -26,22 +26,27 @@ _SAFE_KEYS = {
 
 
 def describe_mechanism_tables(dataset_index):
-    """Return tables in which each owner has the same ids, so that a key check can pass."""
+    """Each owner has the same ids in all tables but `shifted`, on which a key check fails."""
     random = Random(f"mechanism tables {dataset_index}")
-    row_counts = dict(zip(OWNERS, random.sample([[90], [45, 30], [0, 24]], 3), strict=True))
+    part_sizes = random.sample([[90], [45, 30], [0, 24]], 3)
     return [
         Table(
             name,
             ["id", *COMMON_COLUMNS, *random.sample(list(BOUNDARY_COLUMNS), _BOUNDARY_COLUMN_COUNT)],
-            row_counts,
+            dict(zip(OWNERS, part_sizes[:: -1 if name == "shifted" else 1], strict=True)),
             30,
         )
-        for name in ("sources", "targets", "details", *GROUP_SIZES)
+        for name in ("sources", "targets", "details", *GROUP_SIZES, "shifted")
     ]
 
 
 def _get_column(relation, name):
     return next(column for column in relation.columns if column.name == name)
+
+
+def _select_columns(source, columns, suffix=""):
+    items = ", ".join(f"{column.sql} AS c{index}" for index, column in enumerate(columns))
+    return Relation(f"SELECT {items} FROM {source.sql}{suffix}", columns, source.row_count)
 
 
 class MechanismQueryGenerator(QueryGenerator):
@@ -57,8 +62,11 @@ class MechanismQueryGenerator(QueryGenerator):
             read_tables[combination.reduction == "shared keys" or random.randrange(2)] = tables[3]
         self._source_table, self._target_table, self._step_table = read_tables
 
-    def create_mechanism_statement(self, label):
-        """`label` names the step, or is None."""
+    def create_mechanism_statements(self, label):
+        """Return a query, and one for the joined rows behind it. `label` names the step, if any.
+
+        The second shows a lost or repeated row that the filters or aggregates of the first hide.
+        """
         reduction = self._combination.reduction
         source = self._create_trace() if reduction == "trace" else self._create_join()
         if label:
@@ -67,7 +75,9 @@ class MechanismQueryGenerator(QueryGenerator):
             is_alone = is_alone and self.expressions.draw(0.4, "step: read alone")
             source = step if is_alone else self._join(source, step, "id", "id", ["INNER", "LEFT"])
         create_select = self._create_safe_form if self._is_guarded else self._create_select
-        return self._format_statement(create_select(source), is_respelled=False)
+        columns = [item for item in source.columns if item.name in ("id", "hops", "amount", "name")]
+        joined_rows = self._format_statement(_select_columns(source, columns), is_respelled=False)
+        return self._format_statement(create_select(source), is_respelled=False), joined_rows
 
     def _read_table(self, table, filter_probability):
         relation = self.sources.read_table(table)
@@ -98,7 +108,7 @@ class MechanismQueryGenerator(QueryGenerator):
         source = self._read_table(self._source_table, 0.5 if reduction == "no keys" else 1)
         target = self._read_table(self._target_table, 0 if reduction == "key check" else 0.3)
         kinds = ["INNER", "INNER", "LEFT", "SEMI", "ANTI"]
-        if reduction == "key check":  # The check passes for `id`, and fails for `account`.
+        if reduction == "key check":  # The check passes for `id`, and may fail for `account`.
             source_name = self.expressions.choose("checked key", {"id": 3, "account": 1})
             return self._join(source, target, source_name, "id", kinds)
         # A guard refuses a join that repeats the rows of a sum.
@@ -115,20 +125,13 @@ class MechanismQueryGenerator(QueryGenerator):
         random, sources = self._random, self.sources
         table = self._read_table(self._source_table, 0.5)
         sources.ctes.append(("edges", f"edges AS (FROM {table.sql})", table))
-        start, end, hop_count_max = random.choice(
-            [
-                ("account", "id", 7),
-                ("account", "id", 3),
-                ("id", "branch", 7),
-                ("account", "branch", 2),
-            ]
-        )
+        start, end = random.choice([("account", "id")] * 4 + [("id", "branch")])
         definition = (
             "reached(node, hops) AS ("
             f"SELECT {end}, 1 FROM edges WHERE {start} IN {tuple(random.sample(range(30), 6))} "
             f"{random.choice(['UNION', 'UNION ALL'])} SELECT e.{end}, r.hops + 1 "
             f"FROM reached AS r JOIN edges AS e ON e.{start} = r.node "
-            f"WHERE r.hops < {random.randint(2, hop_count_max)})"
+            f"WHERE r.hops < {random.randint(3, 7)})"
         )
         reached = Relation("", [Value("", "integer", 5, name) for name in ("id", "hops")], 200)
         sources.ctes.append(("reached", definition, reached))
@@ -154,15 +157,12 @@ class MechanismQueryGenerator(QueryGenerator):
     def _create_safe_form(self, source):
         """The first column is the number of rows in each group."""
         random = self._random
-        tables = source._replace(columns=source.columns[::-1])  # Keys of the last table
-        keys = {self._draw_expression(item, _SAFE_KEYS) for item in (source, source, tables)}
-        keys = random.sample(sorted(keys), random.randint(0, 1))
+        keys = [self._draw_expression(source, _SAFE_KEYS) for _ in range(random.choice([0, 1, 1]))]
         account, amount, branch = (
             _get_column(source, name).sql for name in ("account", "amount", "branch")
         )
         aggregates = [f"sum({amount})", f"avg({amount})", f"sum({branch})", f"count({account})"]
         aggregates.append(f"count(DISTINCT {account})")
         items = ["count(*)", *keys, *random.sample(aggregates, random.randint(0, 2))]
-        columns = [Value(item, "", name=f"c{index}") for index, item in enumerate(items)]
-        sql = f"SELECT {', '.join(f'{c.sql} AS {c.name}' for c in columns)} FROM {source.sql}"
-        return Relation(sql + (" GROUP BY ALL" if keys else ""), columns, 3)
+        suffix = " GROUP BY ALL" if keys else ""
+        return _select_columns(source, [Value(item, "") for item in items], suffix)
