@@ -128,7 +128,8 @@ def main():
             list(executor.map(run_worker, workers))
     report.print_summary(len(calls))
     print(f"{time.monotonic() - started_at:.0f} s with {job_count} jobs")
-    if arguments.pairs and (missing := set(format_pairs(ALLOWED_PAIRS)) - set(report.modes)):
+    missing = set(format_pairs(ALLOWED_PAIRS)) - set(report.modes)
+    if arguments.pairs and missing and not arguments.only:
         print(f"No run used these pairs: {sorted(missing)}")
         return 1
     return 1 if report.verdicts["differing"] or report.verdicts["unfinished"] else 0
