@@ -98,10 +98,14 @@ async def confirm_silence(
     while True:
         await wait_until_silent()
         seconds = get_confirmation_seconds(loop.time() - started_at)
-        deadline = loop.time() + max(seconds, get_seconds_min())
+        seconds_min, checked_at = get_seconds_min(), loop.time()
+        deadline = checked_at + max(seconds, seconds_min)
         with suppress(TimeoutError):
-            while (remaining_seconds := deadline - loop.time()) > _TIMER_RESOLUTION_SECONDS:
+            while (remaining_seconds := deadline - checked_at) > _TIMER_RESOLUTION_SECONDS:
                 await asyncio.sleep(min(remaining_seconds, _RECHECK_INTERVAL_SECONDS))
+                check_started_at = loop.time()
                 async with asyncio.timeout(recheck_timeout_seconds):
                     await wait_until_silent()
+                # This process may have stalled since the check, which must not repeat costly work.
+                checked_at = check_started_at if seconds_min else loop.time()
             return
