@@ -268,6 +268,7 @@ class Session:
                     watcher.cancel()
             if any(watcher.done() for watcher in watchers):
                 self._demote(endpoint)
+            retry_after_seconds = 0
             for attempt in [attempt for attempt in attempts if attempt.done()]:
                 endpoint = attempts.pop(attempt)
                 try:
@@ -278,6 +279,7 @@ class Session:
                     if isinstance(error, OverloadedError):
                         # The node stays preferred for other requests, since its caches are warm.
                         delay_seconds = overload_backoff.get_next_delay()
+                        retry_after_seconds = error.retry_after_seconds
                         continue
                     self._demote(endpoint)
                     if len(errors) == len(self.endpoints):
@@ -285,6 +287,10 @@ class Session:
             faults = [error for error in errors.values() if isinstance(error, NodeFaultError)]
             if len(faults) == len(self.endpoints):
                 raise ConsentryError(str(faults[-1]))
+            if retry_after_seconds and not attempts:  # A second node would only add to the load.
+                await asyncio.sleep(retry_after_seconds * random.SystemRandom().uniform(1, 1.5))
+                delay_seconds = 0.0
+                continue
             candidates = [*(node for node in self.endpoints if node not in errors), *errors]
             endpoint = next(
                 (node for node in candidates if node not in attempts.values()), endpoint

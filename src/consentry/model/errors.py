@@ -32,6 +32,7 @@ class ErrorInfo(Struct, frozen=True, omit_defaults=True):
     waiting_for: tuple[str, ...] = ()
     wait_reasons: tuple[str, ...] = ()
     snapshot_id: str = ""  # Of `stale_request`: what a new request must name
+    retry_after_seconds: int = 0  # Of `overloaded`, if no other node should be tried sooner
 
 
 class ConsentryError(Exception):
@@ -54,6 +55,8 @@ class ConsentryError(Exception):
             return RevocationPendingError(info.recorded, info.waiting_for, info.wait_reasons)
         if info.code == StaleRequestError.code:
             return StaleRequestError(info.message, info.snapshot_id)
+        if info.code == OverloadedError.code:
+            return OverloadedError(info.message, info.retry_after_seconds)
         if info.code == RefusedError.code:
             return ConsentryError(info.message)
         return ConsentryError._classes.get(info.code, ConsentryError)(info.message)
@@ -116,6 +119,13 @@ class OverloadedError(UnavailableError):
     """A queue is full. The operation did not take effect."""
 
     code = "overloaded"
+
+    def __init__(self, message: str, retry_after_seconds: int = 0) -> None:
+        super().__init__(message)
+        self.retry_after_seconds = retry_after_seconds
+
+    def to_info(self) -> ErrorInfo:
+        return ErrorInfo(self.code, str(self), retry_after_seconds=self.retry_after_seconds)
 
 
 class DiskWriteError(UnavailableError):

@@ -102,9 +102,10 @@ class ApprovalCollector:
             changed, asked_at = self._changed, asyncio.get_running_loop().time()
             try:
                 check_members(resources.member, resources.environment.roster, [approver])
-                reply = await self._router.call_approver(
-                    approver, request, _APPROVAL_TIMEOUT_SECONDS
-                )
+                async with self._progress.queue_entry.limit_request(approver):
+                    reply = await self._router.call_approver(
+                        approver, request, _APPROVAL_TIMEOUT_SECONDS
+                    )
                 self._progress.unreachable_members.pop(approver, None)
                 self.accept_reply(approver, reply, slot)
                 if reply.approval is not None:
@@ -123,7 +124,7 @@ class ApprovalCollector:
             except ConsentryError as error:
                 message = f"{approver} refused the contract: {error}"
                 raise RefusedError(RefusalReason.REJECTED, approver, message) from None
-            self._progress.window_entry.remove()
+            self._progress.queue_entry.release()
             is_retry = approver in self._progress.unreachable_members
             await self._poller.wait_for_turn(
                 self._run, (approver,), changed, delay_seconds, asked_at=asked_at, is_retry=is_retry

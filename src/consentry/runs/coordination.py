@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import Counter, defaultdict
-from contextlib import AbstractAsyncContextManager, suppress
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import ClassVar
 
@@ -31,10 +31,10 @@ from consentry.model.identity import NodeId
 from consentry.runs.driver import Driver, read_outcome
 from consentry.runs.open_runs import RUN_GROUP, OpenRuns
 from consentry.runs.polling import ApprovalPoller
+from consentry.runs.queue import RunQueue
 from consentry.runs.recipient_index import index_run
 from consentry.runs.routing import Router
 from consentry.runs.status import create_status
-from consentry.runs.window import RunWindow
 from consentry.runs.withdrawals import Withdrawals
 from consentry.runtime.cache import LruCache
 from consentry.runtime.overload import LASTING_SILENCE_SECONDS, get_confirmation_seconds
@@ -127,7 +127,7 @@ class Coordinator:
     ) -> None:
         self.statistics = RunStatistics()
         self._router = router
-        self._window = RunWindow(resources)
+        self._queue = RunQueue()
         self._resources = resources
         self._contracts = contracts
         self._permits = permits
@@ -140,7 +140,6 @@ class Coordinator:
 
     def start(self) -> None:
         resources = self._resources
-        self._window.start()
         self._open_runs.start()
         self._withdrawals.start()
         ChangeLog(resources).start()
@@ -153,8 +152,9 @@ class Coordinator:
         resources.ledger.add_listener(get_outcome_key(""), self._observe_outcome)
         resources.tasks.start(self._monitor_drivers())
 
-    def admit_run(self, user: str, run_id: str) -> AbstractAsyncContextManager[None]:
-        """Return the context in which to record a new run, or raise `OverloadedError`."""
+    def check_submission(self, user: str) -> None:
+        """Raise `OverloadedError` unless this node accepts a new run of `user`."""
+        self._queue.check_submission(user)
         user_run_count = self._user_run_counts[user]
         is_light_user = user_run_count < min(OPEN_COUNT_PER_USER_MIN, OPEN_COUNT_MAX)
         if len(self._active) >= OPEN_COUNT_MAX * (2 if is_light_user else 1):
@@ -164,7 +164,6 @@ class Coordinator:
             )
         if len(self._active) >= RUNNING_COUNT_MAX:
             self._check_running_count(user)
-        return self._window.admit_submission(run_id)
 
     def _check_running_count(self, user: str) -> None:
         users = [item.driver.run.user for item in self._active.values() if item.driver.is_executing]
@@ -178,7 +177,7 @@ class Coordinator:
     def drive_run(self, run: RunRecord) -> None:
         if run.run_id not in self._active and self._find_report(run) is None:
             driver = Driver(
-                self._resources, self._contracts, self._router, self._window, self._poller, run
+                self._resources, self._contracts, self._router, self._queue, self._poller, run
             )
 
             async def drive_to_outcome() -> None:
@@ -194,7 +193,7 @@ class Coordinator:
     def _remove_driver(self, driver: Driver) -> None:
         del self._active[driver.run.run_id]
         self._user_run_counts[driver.run.user] -= 1
-        driver.progress.window_entry.remove()
+        driver.progress.queue_entry.release()
 
     def finish_run(self, run: RunRecord, outcome: Outcome) -> RunReport:
         report = create_report(run, outcome)

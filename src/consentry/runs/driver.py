@@ -32,10 +32,10 @@ from consentry.runs.collector import ApprovalCollector
 from consentry.runs.placement import Placement, place_run
 from consentry.runs.polling import ApprovalPoller
 from consentry.runs.progress import Progress
+from consentry.runs.queue import QueueEntry, RunQueue
 from consentry.runs.retries import RetryPolicy
 from consentry.runs.routing import Router
 from consentry.runs.status import create_status
-from consentry.runs.window import RunWindow
 from consentry.runtime.overload import LASTING_SILENCE_SECONDS
 from consentry.runtime.tasks import Backoff, retry_while_unavailable, wait_for_first
 from consentry.transport.hedging import hedge
@@ -50,6 +50,7 @@ from consentry.wire.views import RunStatus
 
 _DELEGATION_SECONDS = 2.0
 _CONGESTED_DELEGATION_SECONDS = 8.0
+_RESUMED_AGE_SECONDS = 60.0  # After a takeover or a restart, an older run is part of a backlog.
 _MESSAGE_LENGTH_MAX = 2000
 
 _logger = logging.getLogger(__name__)
@@ -84,18 +85,18 @@ class Driver:
         resources: Resources,
         contracts: Contracts,
         router: Router,
-        window: RunWindow,
+        queue: RunQueue,
         poller: ApprovalPoller,
         run: RunRecord,
     ) -> None:
         self._router = router
-        self._window = window
+        self._queue = queue
         self.run = run
         self._resources = resources
         self._contracts = contracts
-        self.progress = Progress(
-            resources.environment, {resources.member: "approval"}, window.add_run()
-        )
+        age_seconds = resources.environment.get_time() - run.submitted_at
+        entry = QueueEntry(queue, run.user, is_resumed=age_seconds > _RESUMED_AGE_SECONDS)
+        self.progress = Progress(resources.environment, {resources.member: "approval"}, entry)
         self.collector = ApprovalCollector(resources, router, poller, run, self.progress)
         # The result that will probably be committed. It is set only once.
         self.expected_result: ResultReference | None = None
@@ -105,7 +106,6 @@ class Driver:
         self._declined_escrows: dict[str, RefusedError] = {}
         self._retries = RetryPolicy()
         self._placement: Placement | None = None
-        age_seconds = resources.environment.get_time() - run.submitted_at
         self._is_new_run = age_seconds < _DELEGATION_SECONDS  # However long its approval takes
 
     @property
@@ -130,7 +130,7 @@ class Driver:
             for approver in approvers:
                 self.collector.accept_reply(approver, report.replies[approver], self.collector.slot)
             self._show_execution(escrow)
-            self.progress.window_entry.report_approval()
+            self.progress.queue_entry.report_approval()
 
     def accept_wait(self, escrow: str, report: ReportWait) -> None:
         if escrow in self._called_escrows and self.progress.state == "running":
@@ -179,6 +179,8 @@ class Driver:
     async def _obtain_result(self, entry: SignedContract) -> ResultReference:
         collector, member = self.collector, self._resources.member
         others = [approver for approver in entry.contract.approvers if approver != member]
+        if not self.progress.queue_entry.is_resumed:
+            await self.progress.wait_for_admission()
         await collector.collect_own_approval(entry)
         if self._may_delegate(entry, others) and (result := await self._delegate(entry, others)):
             return result
@@ -187,12 +189,13 @@ class Driver:
             self.progress.stopwatch.enter_phase("approval")
             await self._collect_approvals(entry, others)
             if not self.has_called_escrow:
-                self.progress.window_entry.report_approval()
+                self.progress.queue_entry.report_approval()
+            await self.progress.wait_for_admission()
             reply = await self._execute(entry)
             if reply.result is not None:
                 return reply.result
             self.progress.waiting_for = dict.fromkeys(reply.waiting_for, reply.wait_reason)
-            self.progress.window_entry.remove()
+            self.progress.queue_entry.release()
             await backoff.sleep()
             # Approvals are asked for again after a stall, since a revocation may be its cause.
             await collector.collect_own_approval(entry)
@@ -228,7 +231,7 @@ class Driver:
         async def collect_after_delay() -> ExecutionReply:
             # Neither a rejection nor an officer waits for an escrow that is silent or full.
             await asyncio.sleep(_DELEGATION_SECONDS)
-            if self._is_escrow_loaded() or self._window.is_congested:  # Asking twice adds load.
+            if self._is_escrow_loaded() or self._queue.is_congested:  # Asking twice adds load.
                 await asyncio.sleep(_CONGESTED_DELEGATION_SECONDS)
             await collect_unreported()
             return await asyncio.Future[ExecutionReply]()
@@ -281,9 +284,11 @@ class Driver:
         resources, run = self._resources, self.run
         if self._placement is None:  # A retry starts where the job may still be running.
             self.progress.stopwatch.enter_phase("placement")
+            queue_seconds = self.progress.stopwatch.get_timings().get("admission_queue", 0.0)
+            age_seconds = resources.environment.get_time() - run.submitted_at - queue_seconds
             may_have_started = (
                 run.gateway_index != resources.environment.node.index
-                or resources.environment.get_time() - run.submitted_at > _DELEGATION_SECONDS
+                or age_seconds > _DELEGATION_SECONDS
             )
             self._placement = await place_run(
                 resources, entry, self._list_callable_escrows(entry), run.run_id, may_have_started
@@ -357,4 +362,6 @@ class Driver:
             return ExecutionReply(None, (escrow,), self._retries.get_escrow_reason(escrow, error))
         self.progress.unreachable_members.clear()
         self.progress.escrow_timings = reply.timings
+        if "permits" in reply.timings:
+            self.progress.queue_entry.report_permit_delay(reply.timings["permits"])
         return reply

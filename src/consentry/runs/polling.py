@@ -6,7 +6,7 @@ approver finds those that have reason to ask again. See journal/pending-runs.md.
 
 import asyncio
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Collection
 from contextlib import suppress
 from dataclasses import dataclass
@@ -23,7 +23,7 @@ _POLLS_PER_SECOND = 2
 _BURST_SECONDS = 30.0
 _LIMITED_DELAY_SECONDS_MIN = 0.5  # The first retries after an error are never held back
 _CHANGE_INTERVAL_SECONDS = 2.0
-_RESUMPTIONS_PER_SECOND = 200  # Leaves the approver time for new proposals
+_RESUMPTIONS_PER_SECOND = 2000  # Keeps the iterations of the event loop short
 # A suspended run still polls, in case its cause was not listed: at a rate that does not grow
 # with the number of runs.
 _SUSPENSION_SECONDS_MIN = 30.0
@@ -121,8 +121,6 @@ class ApprovalPoller:
             for item in self._suspensions[member]
             if contract_ids is None or item.is_retry or item.run.contract_id in changed_ids
         ]
-        run_counts = Counter(item.run.user for item in due)
-        due.sort(key=lambda item: run_counts[item.run.user])
         for index, item in enumerate(due):
             resume_at = now + index / _RESUMPTIONS_PER_SECOND
             if not item.timeout.expired() and resume_at < (item.timeout.when() or math.inf):

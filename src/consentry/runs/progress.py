@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Literal
 
-from consentry.runs.window import WindowEntry
+from consentry.runs.queue import QueueEntry
 from consentry.runtime.environment import Environment
 from consentry.runtime.timings import Stopwatch
 from consentry.wire.views import RunEvent, RunState, Timings, WaitReason
@@ -16,13 +16,23 @@ _STALLS: tuple[WaitReason, ...] = ("outage", "overload", "disk", "retry", "roste
 class Progress:
     environment: Environment
     waiting_for: dict[str, WaitReason]
-    window_entry: WindowEntry
+    queue_entry: QueueEntry
     state: RunState = "pending_approval"
     # The members whose latest call failed
     unreachable_members: dict[str, None] = field(default_factory=dict)
     events: dict[tuple[str, str | None], RunEvent] = field(default_factory=dict)
     stopwatch: Stopwatch = field(default_factory=lambda: Stopwatch("approval"))
     escrow_timings: Timings = field(default_factory=dict)  # Of the attempt that gave the result
+
+    async def wait_for_admission(self) -> None:
+        if not self.queue_entry.request_admission():
+            phase, waiting_for = self.stopwatch.phase, self.waiting_for
+            self.stopwatch.enter_phase("admission_queue")
+            if not any(reason in _STALLS for reason in waiting_for.values()):
+                self.waiting_for = {self.environment.member: "queue"}
+            await self.queue_entry.wait_for_admission()
+            self.stopwatch.enter_phase(phase)
+            self.waiting_for = waiting_for
 
     def wait_for_approvals(self, members: Iterable[str]) -> None:
         """Keeps the reason that is known for a member, since it is asked again meanwhile."""
@@ -35,6 +45,8 @@ class Progress:
         timings = self.stopwatch.get_timings()
         if "dispatch" in timings:
             timings["dispatch"] = max(timings["dispatch"] - sum(self.escrow_timings.values()), 0.0)
+        if "admission_queue" in timings:
+            timings["admission_queue"] += self.escrow_timings.get("admission_queue", 0.0)
         return self.escrow_timings | timings
 
     def add_event(

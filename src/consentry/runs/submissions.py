@@ -7,7 +7,6 @@ key moves on to the next run id. See journal/late-decisions.md.
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterator
-from contextlib import AsyncExitStack
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -76,32 +75,29 @@ class Submissions:
         proposal: SignedContract | RefusedSubmission | None = None
         get_time = asyncio.get_running_loop().time
         started_at = get_time()
-        async with AsyncExitStack() as stack:
-            for run_id in self._iter_run_ids(submission):
-                record, is_new = self._resources.ledger.get_local(get_run_key(run_id)), False
-                if record is None:
-                    if proposal is None:
-                        await stack.enter_async_context(
-                            self._coordinator.admit_run(submission.user.name, run_id)
-                        )
-                        await self._pacer.wait_for_turn(submission.user.name)
-                        proposal = await _create_proposal(submission, get_contract)
-                    try:
-                        await submission.outcome.check_token()
-                        record, is_new = await self._decide_run(
-                            submission, run_id, proposal, get_time() - started_at
-                        )
-                    except AuthenticationError:
-                        await self._discard_proposal(submission, proposal)
-                        raise
-                if record.group == RUN_GROUP:
-                    if not is_new:
-                        await self._discard_proposal(submission, proposal)
-                    return record, is_new
-                refusal = decode(record.value, RefusedSubmission)
-                if is_new or (refusal.request_id and refusal.request_id == submission.request_id):
+        for run_id in self._iter_run_ids(submission):
+            record, is_new = self._resources.ledger.get_local(get_run_key(run_id)), False
+            if record is None:
+                if proposal is None:
+                    self._coordinator.check_submission(submission.user.name)
+                    await self._pacer.wait_for_turn(submission.user.name)
+                    proposal = await _create_proposal(submission, get_contract)
+                try:
+                    await submission.outcome.check_token()
+                    record, is_new = await self._decide_run(
+                        submission, run_id, proposal, get_time() - started_at
+                    )
+                except AuthenticationError:
                     await self._discard_proposal(submission, proposal)
-                    raise ConsentryError.from_info(refusal.error)
+                    raise
+            if record.group == RUN_GROUP:
+                if not is_new:
+                    await self._discard_proposal(submission, proposal)
+                return record, is_new
+            refusal = decode(record.value, RefusedSubmission)
+            if is_new or (refusal.request_id and refusal.request_id == submission.request_id):
+                await self._discard_proposal(submission, proposal)
+                raise ConsentryError.from_info(refusal.error)
         raise ConflictError(
             f"{REFUSAL_COUNT_MAX} submissions with this idempotency key were refused; use a new key"
         )

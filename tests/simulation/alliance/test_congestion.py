@@ -1,62 +1,85 @@
-"""A congested gateway admits a submission that its client has retried for a long time."""
+"""A gateway queues the runs beyond its capacity, fairly between analysts."""
 
 import asyncio
-import itertools
 
+import pytest
+
+from consentry.escrow.messages import ExecuteRun
 from consentry.model.errors import OverloadedError
-from consentry.runs.window import ReportCongestion
-from tests.support.simulator.alliance.scenarios import start_workload
+from consentry.model.identity import User
+from consentry.runs import queue
+from tests.simulation.alliance.test_escrow_work import slow_computations
+from tests.simulation.alliance.test_limits import submit_burst
+from tests.simulation.alliance.test_pending_runs import submit_pending_runs
+from tests.support.simulator.alliance.scenarios import delay_requests, start_workload
 from tests.support.simulator.alliance.users import ANALYST
-from tests.support.simulator.alliance.workload import REQUESTER
+from tests.support.simulator.alliance.workload import INITIAL_POLICY, OWNERS, REQUESTER
 from tests.support.simulator.runner import run_simulation
 
-
-async def is_admitted(workload, machine, idempotency_key):
-    call = machine.services.gateway.submit(ANALYST, workload.create_draft(), idempotency_key)
-    try:
-        await machine.process.create_task(call)
-    except OverloadedError:
-        return False
-    return True
+COLLEAGUE = User("colleague", frozenset({"analyst"}))
 
 
-def test_congestion_at_a_peer_refuses_a_submission_only_briefly():
+async def submit_and_wait(workload, user, wait_seconds):
+    [machine] = workload.world.list_machines(REQUESTER)
+    gateway, draft = machine.services.gateway, workload.create_draft()
+    status = await machine.process.create_task(gateway.submit(user, draft, str(draft.parameters)))
+    return await machine.process.create_task(gateway.get_status(user, status.run_id, wait_seconds))
+
+
+def test_flood_is_queued_and_refused_without_delaying_a_colleague(monkeypatch):
+    monkeypatch.setattr(queue, "QUEUED_COUNT_PER_USER_MAX", 10)
+    computations = slow_computations(monkeypatch, 3)
+
     async def run_scenario():
-        async with start_workload(0, [REQUESTER]) as workload:
-            gateway, peer, _ = workload.world.list_machines(REQUESTER)
-            for refusal_count in itertools.count():
-                assert refusal_count < 50
-                peer.process.run(peer.transport.call, gateway.node, ReportCongestion())
-                await asyncio.sleep(0.5)
-                assert not await is_admitted(workload, gateway, f"new_{refusal_count}")
-                if await is_admitted(workload, gateway, "retried"):
-                    break
+        async with start_workload(0) as workload:
+            [gateway] = workload.world.list_machines(REQUESTER)
+            run_count = await submit_burst(workload, gateway, queue.NEW_RUN_COUNT_MAX + 9)
+            queued = await submit_and_wait(workload, ANALYST, 0.5)
+            assert (queued.wait_reasons, queued.events[1:]) == ({REQUESTER: "queue"}, ())
+            with pytest.raises(OverloadedError, match="10 of your runs are queued") as error:
+                await submit_and_wait(workload, ANALYST, 0)
+            assert error.value.retry_after_seconds == 1
+            status = await submit_and_wait(workload, COLLEAGUE, 0.5)
+            assert REQUESTER not in status.wait_reasons
+            await asyncio.sleep(20)
+            assert len(computations) == run_count + 2
 
     run_simulation(run_scenario())
 
 
-def test_retried_submission_precedes_newer_ones():
+def test_slow_approvals_lower_the_limit_until_they_are_fast_again():
     async def run_scenario():
         async with start_workload(0) as workload:
             [gateway] = workload.world.list_machines(REQUESTER)
-            window = gateway.services.gateway._coordinator._window
-            entries = [window.add_run() for _ in range(3)]
-            await asyncio.sleep(3)
-            entries[0].report_approval()  # The window shrinks to one run.
-            await asyncio.sleep(3.5)
-            assert not await is_admitted(workload, gateway, "retried")
-            admitted_keys = []
 
-            async def submit_with_key(key):
-                if await is_admitted(workload, gateway, key):
-                    admitted_keys.append(key)
+            async def is_queued_after_burst():
+                assert await submit_burst(workload, gateway, 12) == 12
+                status = await submit_and_wait(workload, ANALYST, 0)
+                await asyncio.sleep(20)
+                return status.wait_reasons == {REQUESTER: "queue"}
 
-            for key in ("new_1", "new_2", "retried"):
-                workload.start(submit_with_key(key))
-                await asyncio.sleep(0.1)
-            for entry in entries:
-                entry.remove()
+            delay_requests(workload, ExecuteRun, seconds=1.8)
+            assert not await is_queued_after_burst()
+            assert await is_queued_after_burst()
+            workload.world.network.get_extra_delay = None
+            await is_queued_after_burst()
+            assert not await is_queued_after_burst()
+
+    run_simulation(run_scenario())
+
+
+def test_backlog_resumes_a_few_runs_at_a_time_and_delays_no_new_run(monkeypatch):
+    computations = slow_computations(monkeypatch, 1)
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await submit_pending_runs(workload, 100)
+            await asyncio.sleep(70)
+            await workload.officers[OWNERS[0]].apply_policy(INITIAL_POLICY)
             await asyncio.sleep(5)
-            assert admitted_keys[0] == "retried"
+            assert 0 < len(computations) <= 5 * queue.RESUMED_RUN_COUNT_MAX
+            assert (await submit_and_wait(workload, ANALYST, 1.5)).state == "ready"
+            await asyncio.sleep(60)
+            assert len(computations) == 101
 
     run_simulation(run_scenario())

@@ -8,7 +8,6 @@ import pytest
 
 from consentry.consent import resources
 from consentry.consent.messages import FenceAttempts, ProposeAttempt, RequestApproval
-from consentry.escrow.messages import ExecuteRun
 from consentry.model.errors import OverloadedError
 from consentry.protocol.releasing import get_fence_key
 from consentry.runs import coordination
@@ -45,28 +44,6 @@ def test_node_refuses_a_run_beyond_its_pending_limit(monkeypatch):
             await analysts[2].submit(workload.create_draft())
 
     monkeypatch.setattr(coordination, "OPEN_COUNT_MAX", 2)
-    run_simulation(run_scenario())
-
-
-def test_gateway_refuses_runs_while_approvals_are_slow_and_then_recovers():
-    async def run_scenario():
-        async with start_workload(0, [REQUESTER]) as workload:
-            world = workload.world
-            first, second, _ = world.list_machines(REQUESTER)
-            world.network.get_extra_delay = lambda _, __, request, is_reply: (
-                3.0 * (isinstance(request, ExecuteRun) and not is_reply)
-            )
-            assert await submit_burst(workload, first, 4) == 4
-            await asyncio.sleep(4)
-            assert await submit_burst(workload, first, 4) == 4  # It may still be one burst
-            await asyncio.sleep(4)
-            assert 0 < await submit_burst(workload, first, 10) < 4
-            await asyncio.sleep(0.1)
-            assert await submit_burst(workload, second, 1) == 0  # The client's retry
-            world.network.get_extra_delay = None
-            await asyncio.sleep(15)
-            assert await submit_burst(workload, first, 10) == 10
-
     run_simulation(run_scenario())
 
 

@@ -79,6 +79,20 @@ def test_only_healthy_node_serves_the_whole_flow(member, client, fault):
     assert run.fetch_result(30) == member.table
 
 
+def test_retry_after_delays_the_retry_and_keeps_its_node(member, client):
+    times = []
+
+    async def refuse_first_request(node):
+        times.append(asyncio.get_running_loop().time())
+        if len(times) == 1:
+            raise OverloadedError("queue full", retry_after_seconds=1)
+
+    member.before_submit = refuse_first_request
+    client.submit(CONTRACT)
+    assert [node.submit_count for node in member.nodes] == [2, 0, 0]
+    assert times[1] - times[0] >= 0.99
+
+
 def test_overload_is_retried_until_it_ends(member, client):
     async def refuse_first_requests(node):
         if sum(node.submit_count for node in member.nodes) < 5:

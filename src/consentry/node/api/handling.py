@@ -236,4 +236,7 @@ def _create_error_response(request: web.Request, error: Exception) -> web.Respon
     else:
         _logger.error("%s %s failed", request.method, request.path, exc_info=error)
         status, info = 500, errors.ErrorInfo("internal", "internal error; see the node's log")
-    return _create_json_response(ErrorResponse(info), status)
+    response = _create_json_response(ErrorResponse(info), status)
+    if info.retry_after_seconds:
+        response.headers["Retry-After"] = str(info.retry_after_seconds)
+    return response
