@@ -25,3 +25,17 @@ def test_only_a_lasting_silence_is_confirmed(silent_seconds, is_expected):
         confirmation.cancel()
 
     run_simulation(run_scenario())
+
+
+def test_local_stall_does_not_confirm_a_silence():
+    async def run_scenario():
+        stall_seconds = iter([0.0, 1.0])
+
+        async def wait_until_silent():
+            """The peer is silent at two checks. The caller stalls after the second."""
+            await asyncio.sleep(next(stall_seconds, 1000.0))
+
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(confirm_silence(wait_until_silent, None, lambda: 0.5), 60)
+
+    run_simulation(run_scenario())

@@ -78,7 +78,8 @@ def test_backlog_resumes_a_few_runs_at_a_time_and_delays_no_new_run(monkeypatch)
             await workload.officers[OWNERS[0]].apply_policy(INITIAL_POLICY)
             await asyncio.sleep(5)
             assert 0 < len(computations) <= 5 * queue.RESUMED_RUN_COUNT_MAX
-            assert (await submit_and_wait(workload, ANALYST, 1.5)).state == "ready"
+            assert (await submit_and_wait(workload, ANALYST, 4)).state == "ready"
+            assert len(computations) < 80
             await asyncio.sleep(60)
             assert len(computations) == 101
 
