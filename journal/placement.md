@@ -92,3 +92,16 @@ average still showed the previous wave, and a wave is placed within two seconds.
 
 An escrow with long queues now also answers *saturated*, with their length within a factor of 1.4. In the simulator, a burst of 90 runs
 over two escrows, one of them saturated, went 0 and 90 before, and 53 and 37 after.
+
+## One round trip less
+
+Every run paid a round trip for its probe, and each probe of a busy escrow asked all its nodes for their load: 3.2 probes and 12
+such calls per analysis in a wave of 80.
+
+| Option | Verdict |
+|---|---|
+| Drivers choose from loads on heartbeats, without any probe | Not built. An idle gateway has no heartbeats, and all drivers of a burst would see the same loads: the first row of the table of 36 runs above |
+| The first node forwards the job to a less loaded one | Not built: its failure would then cost every job that it had forwarded |
+| **The first probe carries the contract, and an unloaded node runs it at once** | Chosen. A declined request costs what the probe did. The first escrow may now see a contract that it does not run |
+
+Probes remain for a second or third escrow, and for a driver that must find an existing job. Within an escrow, pongs and heartbeats carry the load.

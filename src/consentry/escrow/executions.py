@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
 
@@ -25,8 +25,12 @@ from consentry.escrow.messages import (
     AwaitJob,
     ExecuteRun,
     ExecutionReply,
+    Level,
+    Offer,
     PreviewReuse,
+    ProbeEscrow,
     ReportWait,
+    create_probe,
 )
 from consentry.escrow.store.saved_steps import Reuse, SavedSteps
 from consentry.escrow.waits import PHASE_REASONS, get_wait_reason
@@ -74,6 +78,7 @@ class Executions:
         self._local_jobs = TaskIndex[ExecutionReply](resources.tasks)
         self._run_counts: Counter[str] = Counter()  # Of `_local_jobs`, by run id
         self.on_request: Callable[[str], None] = lambda run_id: None
+        self.create_offer: Callable[[Peer, ProbeEscrow], Awaitable[Offer]]
 
     def is_running(self, run_id: str) -> bool:
         return run_id in self._run_counts
@@ -89,6 +94,12 @@ class Executions:
         entry = self._contracts.verify_contract(request.contract, sender)
         # A forwarded request never waits for a job that may itself be waiting for the caller.
         key = entry.contract_id, request.run_id, request.is_forwarded
+        if request.is_tentative and self._requests.get_task(key) is None:
+            with suppress(PermissionDeniedError):  # `_route_job` refuses the run.
+                offer = await self.create_offer(peer, create_probe(entry, request.run_id))
+                local_index = self._resources.environment.node.index
+                if offer.level > Level.LIGHT or offer.node_index != local_index:
+                    return ExecutionReply(offer=offer)
         # A second driver or a retry joins the running job.
         job = self._requests.ensure_task(key, lambda: self._route_job(entry, request))
         return await asyncio.shield(job)

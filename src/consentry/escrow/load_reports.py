@@ -4,13 +4,14 @@ import asyncio
 import math
 from collections import deque
 from contextlib import suppress
+from itertools import compress
 
 from consentry.consent.approval.policies import Policies
 from consentry.consent.resources import Resources
 from consentry.escrow.admission import Admission
 from consentry.escrow.executions import Executions
 from consentry.escrow.history import RunHistory
-from consentry.escrow.messages import GetNodeLoad, Level, NodeLoad, Offer, ProbeEscrow
+from consentry.escrow.messages import FindRun, Level, Offer, ProbeEscrow
 from consentry.escrow.store.saved_steps import SavedSteps
 from consentry.model.errors import PermissionDeniedError, UnavailableError
 from consentry.model.identity import NodeId
@@ -44,20 +45,44 @@ class LoadReports:
         self._admission = admission
         self._executions = executions
         self._saved_steps = saved_steps
+        self._refresh: asyncio.Task[None] | None = None
         # The time, the run id and the offered node
         self._offers: deque[tuple[float, str, NodeId]] = deque(maxlen=_OFFER_COUNT_MAX)
 
     def start(self) -> None:
         self._resources.transport.register(ProbeEscrow, self._handle_probe)
-        self._resources.transport.register(GetNodeLoad, self._handle_load_request)
+        self._resources.transport.register(FindRun, self._handle_search)
+        self._resources.transport.get_local_load = self._admission.get_load
+        self._executions.create_offer = self._handle_probe
         self._executions.on_request = self._remove_offer
+
+    async def _refresh_loads(self) -> None:
+        """Ping the other nodes until they report no job, so that no stale load remains."""
+        while True:
+            await asyncio.sleep(_OFFER_SECONDS / 4)
+            if not any(self._get_loads().values()):
+                return
+
+    def _get_loads(self) -> dict[NodeId, int]:
+        return {
+            node: self._resources.transport.get_load(node) + self._count_offers(node)
+            for node in self._list_healthy_nodes()
+        }
+
+    def _list_healthy_nodes(self) -> list[NodeId]:
+        transport = self._resources.transport
+        return [
+            node
+            for node in transport.rank_nodes(self._resources.member)
+            if not (transport.is_suspected(node) or transport.are_unreachable([node]))
+        ]
 
     def _remove_offer(self, run_id: str) -> None:
         for offer in [item for item in self._offers if item[1] == run_id]:
             self._offers.remove(offer)
 
-    def _handle_load_request(self, peer: Peer, request: GetNodeLoad) -> NodeLoad:
-        return NodeLoad(self._admission.get_load(), self._executions.is_running(request.run_id))
+    def _handle_search(self, peer: Peer, request: FindRun) -> bool:
+        return self._executions.is_running(request.run_id)
 
     async def _handle_probe(self, peer: Peer, probe: ProbeEscrow) -> Offer:
         # A stale policy saves a ledger read, and can admit nothing but this answer.
@@ -79,15 +104,12 @@ class LoadReports:
     async def _choose_node(self, requester: str, run_id: str, probe: ProbeEscrow) -> Offer:
         """Prefer this node, whose workers and connections are warm, while it has a free worker."""
         local_node, worker_count = self._resources.environment.node, self._admission.worker_count
-        loads: dict[NodeId, NodeLoad] = {}
         if probe.may_have_started:
             history = RunHistory(self._resources, requester, probe.contract_id, run_id)
             if history.get_result() or history.get_failure():
                 return Offer(Level.HAS_RUN, local_node.index)
-            loads = await self._collect_loads(run_id)
-            for node, item in loads.items():
-                if item.has_run:
-                    return Offer(Level.HAS_RUN, node.index)
+            if (holder := await self._find_run(run_id)) is not None:
+                return Offer(Level.HAS_RUN, holder.index)
         load = self._admission.get_load() + self._count_offers(local_node)
         if load == 0:
             return Offer(Level.IDLE, local_node.index)
@@ -95,10 +117,9 @@ class LoadReports:
             return Offer(Level.IDLE, local_node.index)
         if load < worker_count:
             return Offer(Level.LIGHT, local_node.index)
-        loads = loads or await self._collect_loads(run_id)
-        loads[local_node] = NodeLoad(self._admission.get_load(), False)  # Jobs arrived meanwhile
-        totals = {node: item.load + self._count_offers(node) for node, item in loads.items()}
-        node, load = min(totals.items(), key=lambda item: item[1])
+        if self._refresh is None or self._refresh.done():
+            self._refresh = self._resources.tasks.start(self._refresh_loads())
+        node, load = min(self._get_loads().items(), key=lambda item: item[1])
         if load < worker_count or self._has_inputs(requester, probe):
             return Offer(Level.LIGHT, node.index)
         if (backlog := load / (_SATURATED_JOBS_PER_WORKER * worker_count)) >= 1:
@@ -115,15 +136,14 @@ class LoadReports:
             self._offers.popleft()
         return sum(offered == node for _, _, offered in self._offers)
 
-    async def _collect_loads(self, run_id: str) -> dict[NodeId, NodeLoad]:
-        """Omits the nodes that do not answer in time."""
+    async def _find_run(self, run_id: str) -> NodeId | None:
+        """Return the node that is computing the run, if it answers in time."""
         transport = self._resources.transport
 
-        async def request_load(node: NodeId) -> NodeLoad | None:
+        async def has_run(node: NodeId) -> bool:
             with suppress(UnavailableError):
-                return await transport.call(node, GetNodeLoad(run_id), _PEER_TIMEOUT_SECONDS)
-            return None
+                return await transport.call(node, FindRun(run_id), _PEER_TIMEOUT_SECONDS)
+            return False
 
-        nodes = transport.rank_nodes(self._resources.member)
-        loads = await asyncio.gather(*map(request_load, nodes))
-        return {node: load for node, load in zip(nodes, loads, strict=True) if load is not None}
+        nodes = self._list_healthy_nodes()
+        return next(compress(nodes, await asyncio.gather(*map(has_run, nodes))), None)

@@ -5,6 +5,7 @@ from typing import ClassVar
 
 from msgspec import Struct
 
+from consentry.consent.contracts import SignedContract
 from consentry.consent.messages import Delegation
 from consentry.model.errors import CorruptFileError, DiskWriteError, UnavailableError
 from consentry.model.identity import NodeId
@@ -29,16 +30,6 @@ class AttemptFailedError(UnavailableError):
 RELEASING_ERRORS = (AttemptFailedError, CorruptFileError, DiskWriteError)
 
 
-class ExecutionReply(Struct, frozen=True):
-    """Without a result, the attempt stalled or was stopped, and the driver asks again."""
-
-    result: ResultReference | None = None
-    waiting_for: tuple[str, ...] = ()
-    wait_reason: WaitReason = "outage"
-    timings: Timings = {}  # Only with a result
-    has_requested_inputs: bool = False  # Only without a result
-
-
 class Level(IntEnum):
     """How well an escrow suits a run, best first. Data that it holds for the run lowers it."""
 
@@ -56,6 +47,17 @@ class Offer(Struct, frozen=True):
     backlog_class: int = 0  # Of a saturated escrow: the logarithm of its queues' length
 
 
+class ExecutionReply(Struct, frozen=True):
+    """Without a result, the attempt stalled or was stopped, and the driver asks again."""
+
+    result: ResultReference | None = None
+    waiting_for: tuple[str, ...] = ()
+    wait_reason: WaitReason = "outage"
+    timings: Timings = {}  # Only with a result
+    has_requested_inputs: bool = False  # Only without a result
+    offer: Offer | None = None  # If the node has declined a tentative request
+
+
 class ProbeEscrow(Request[Offer], frozen=True):
     """Requester to escrow. Names no table, filter or parameter."""
 
@@ -67,13 +69,15 @@ class ProbeEscrow(Request[Offer], frozen=True):
     may_have_started: bool  # Another driver may have placed the run
 
 
-class NodeLoad(Struct, frozen=True):
-    load: int
-    has_run: bool
+def create_probe(entry: SignedContract, run_id: str, may_have_started: bool = False) -> ProbeEscrow:
+    approvers, saves_steps = entry.contract.approvers, entry.contract.reuse is not None
+    return ProbeEscrow(entry.contract_id, run_id, approvers, saves_steps, may_have_started)
 
 
-class GetNodeLoad(Request[NodeLoad], frozen=True):
-    tag = "GetNodeLoad"
+class FindRun(Request[bool], frozen=True):
+    """Asks a node of the same escrow whether it is computing the run."""
+
+    tag = "FindRun"
     is_internal: ClassVar[bool] = True
     run_id: str
 
@@ -99,6 +103,8 @@ class ExecuteRun(Request[ExecutionReply], frozen=True):
     is_forwarded: bool = False
     # Set if only the requester has approved so far. `snapshots` is then empty.
     delegation: Delegation | None = None
+    # Stands for the first probe: the node runs the job only if it would offer itself as unloaded.
+    is_tentative: bool = False
 
     def get_first_node(self, approver: str) -> NodeId:
         return NodeId(approver, self.node_indexes.get(approver, 0))

@@ -15,6 +15,7 @@ from consentry.escrow.messages import (
     EXECUTION_TIMEOUT_SECONDS,
     ExecuteRun,
     ExecutionReply,
+    Offer,
     ReportWait,
 )
 from consentry.ledger.intents import Write
@@ -29,12 +30,12 @@ from consentry.model.errors import (
 )
 from consentry.model.identity import NodeId
 from consentry.runs.collector import ApprovalCollector
-from consentry.runs.placement import Placement, place_run
+from consentry.runs.placement import Placement, place_run, rank_escrow_nodes
 from consentry.runs.polling import ApprovalPoller
 from consentry.runs.progress import Progress
 from consentry.runs.queue import QueueEntry, RunQueue
 from consentry.runs.retries import RetryPolicy
-from consentry.runs.routing import Router
+from consentry.runs.routing import ESCROW_AFFINITY, Router
 from consentry.runs.status import create_status
 from consentry.runtime.overload import LASTING_SILENCE_SECONDS
 from consentry.runtime.tasks import Backoff, retry_while_unavailable, wait_for_first
@@ -106,6 +107,7 @@ class Driver:
         self._declined_escrows: dict[str, RefusedError] = {}
         self._retries = RetryPolicy()
         self._placement: Placement | None = None
+        self._first_offer: tuple[str, Offer] | None = None  # The answer to a tentative request
         self._is_new_run = age_seconds < _DELEGATION_SECONDS  # However long its approval takes
 
     @property
@@ -280,23 +282,35 @@ class Driver:
             return escrows
         raise NotFoundError(f"no usable escrow is in the roster of {self._resources.member}")
 
+    async def _place_run(self, entry: SignedContract) -> Placement | None:
+        """Return None if a tentative request to the first escrow can stand for its probe."""
+        resources, run, escrows = self._resources, self.run, self._list_callable_escrows(entry)
+        if self._first_offer is not None and (first := self._first_offer[0]) in escrows:
+            escrows.sort(key=first.__ne__)
+            return await place_run(
+                resources, entry, escrows, run.run_id, False, self._first_offer[1]
+            )
+        queue_seconds = self.progress.stopwatch.get_timings().get("admission_queue", 0.0)
+        age_seconds = resources.environment.get_time() - run.submitted_at - queue_seconds
+        may_have_started = (
+            run.gateway_index != resources.environment.node.index
+            or age_seconds > _DELEGATION_SECONDS
+            or self.has_called_escrow
+        )
+        first_node = resources.transport.rank_nodes(escrows[0], ESCROW_AFFINITY)[0]
+        if may_have_started or resources.transport.is_suspected(first_node):
+            return await place_run(resources, entry, escrows, run.run_id, may_have_started)
+        return None
+
     async def _rank_escrow_nodes(self, entry: SignedContract) -> list[NodeId]:
-        resources, run = self._resources, self.run
         if self._placement is None:  # A retry starts where the job may still be running.
             self.progress.stopwatch.enter_phase("placement")
-            queue_seconds = self.progress.stopwatch.get_timings().get("admission_queue", 0.0)
-            age_seconds = resources.environment.get_time() - run.submitted_at - queue_seconds
-            may_have_started = (
-                run.gateway_index != resources.environment.node.index
-                or age_seconds > _DELEGATION_SECONDS
-            )
-            self._placement = await place_run(
-                resources, entry, self._list_callable_escrows(entry), run.run_id, may_have_started
-            )
-            if self._placement.is_loaded:
+            self._placement = await self._place_run(entry)
+            if self._placement is not None and self._placement.is_loaded:
                 self._router.report_load()
         self.progress.stopwatch.enter_phase("dispatch")
-        nodes = self._placement.rank_nodes(resources.transport, self._list_callable_escrows(entry))
+        escrows = self._list_callable_escrows(entry)
+        nodes = rank_escrow_nodes(self._resources.transport, escrows, self._placement)
         return self._router.unreachable_peers.rank_nodes(nodes, entry.contract.approvers)
 
     async def _execute(
@@ -336,6 +350,7 @@ class Driver:
                 node_indexes,
                 self._resources.environment.node.index,
                 delegation=delegation,
+                is_tentative=self._placement is None,
             )
             try:
                 reply = await transport.call(node, request, EXECUTION_TIMEOUT_SECONDS)
@@ -347,6 +362,8 @@ class Driver:
             except ConsentryError as error:
                 self._retries.record_error(node, error)
                 raise
+            if request.is_tentative and reply.offer is not None:
+                self._first_offer = escrow, reply.offer
             self._retries.record_reply(node, reply)
             self._router.unreachable_peers.record_failure(
                 node, set(reply.waiting_for) & set(contract.approvers)
@@ -361,6 +378,8 @@ class Driver:
             self.progress.unreachable_members[escrow] = None
             return ExecutionReply(None, (escrow,), self._retries.get_escrow_reason(escrow, error))
         self.progress.unreachable_members.clear()
+        if self._placement is None and reply.offer is not None:
+            return await self._execute(entry, delegation)
         self.progress.escrow_timings = reply.timings
         if "permits" in reply.timings:
             self.progress.queue_entry.report_permit_delay(reply.timings["permits"])

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 
 from consentry.consent.contracts import SignedContract
 from consentry.consent.resources import Resources
-from consentry.escrow.messages import Level, Offer, ProbeEscrow
+from consentry.escrow.messages import Level, Offer, ProbeEscrow, create_probe
 from consentry.model.errors import ConsentryError
 from consentry.model.identity import NodeId
 from consentry.runs.routing import ESCROW_AFFINITY
@@ -24,10 +24,14 @@ class Placement:
     node: NodeId
     is_loaded: bool  # Other runs are in progress, so this one should spread its requests
 
-    def rank_nodes(self, transport: Transport, escrows: Sequence[str]) -> list[NodeId]:
-        """Return the nodes of `escrows`: the chosen one, then its peers, then the others."""
-        nodes = [node for name in escrows for node in transport.rank_nodes(name, ESCROW_AFFINITY)]
-        return sorted(nodes, key=lambda node: (node.member != self.node.member, node != self.node))
+
+def rank_escrow_nodes(
+    transport: Transport, escrows: Sequence[str], placement: Placement | None
+) -> list[NodeId]:
+    """Return the nodes of `escrows`: the chosen one, then its peers, then the others."""
+    nodes = [node for name in escrows for node in transport.rank_nodes(name, ESCROW_AFFINITY)]
+    first = placement.node if placement else nodes[0]
+    return sorted(nodes, key=lambda node: (node.member != first.member, node != first))
 
 
 async def place_run(
@@ -36,19 +40,19 @@ async def place_run(
     escrows: Sequence[str],
     run_id: str,
     may_have_started: bool,
+    first_offer: Offer | None = None,
 ) -> Placement:
     """Probe the first of `escrows` and, if all its workers are taken, one of the others.
 
-    A third probe follows if neither has a machine with CPU time to spare.
+    `first_offer` replaces the first probe. A third follows if neither has CPU time to spare.
 
     The first is where contracts of the same owners meet. The rest depends only on `run_id`, so that
     a second driver finds the job of the first.
     """
-    approvers, saves_steps = entry.contract.approvers, entry.contract.reuse is not None
-    probe = ProbeEscrow(entry.contract_id, run_id, approvers, saves_steps, may_have_started)
+    probe = create_probe(entry, run_id, may_have_started)
     first, *others = escrows
     digest = zlib.crc32(run_id.encode())
-    offers = {first: await _probe_escrow(resources, first, probe)}
+    offers = {first: first_offer or await _probe_escrow(resources, first, probe)}
     start = digest // 2 % max(len(others), 1)
     for name in (others[start:] + others[:start])[: _PROBE_COUNT_MAX - 1]:
         level = min(map(_get_level, offers.values()))

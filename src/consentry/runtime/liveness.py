@@ -20,7 +20,8 @@ _SHARED_DELAY_SECONDS_MAX = 0.1  # Bounds the effect of one slow peer on the oth
 # A peer that has sent something is not probed for this long. Its heartbeats come sooner, as does
 # a recheck of `confirm_silence`, which therefore starts again even if every pong is late.
 _PING_INTERVAL_SECONDS_MIN = 0.4
-_BUSY_REPORT_SECONDS = 2.0
+_REPORT_AGE_SECONDS_MAX = 2.0
+_LOAD_REFRESH_SECONDS = 0.1
 _PING_INTERVAL_SECONDS_MAX = 1.0
 _PING_INTERVAL_PER_WATCH_SECOND = 0.25
 _RECOVERY_PROBE_INTERVAL_SECONDS = 0.25
@@ -57,6 +58,8 @@ class FailureDetector:
         self.is_suspected = False
         self.is_impaired = False
         self._reported_health = Health.HEALTHY
+        self._job_load = 0
+        self._report_time = 0.0
         self._impairments = load.impairments
         self._impairment_watchers: set[asyncio.Future[None]] = set()
         self._send_ping = send_ping
@@ -97,12 +100,17 @@ class FailureDetector:
 
     @property
     def is_busy(self) -> bool:
-        is_recent = monotonic() - self._receive_time < _BUSY_REPORT_SECONDS
+        is_recent = monotonic() - self._receive_time < _REPORT_AGE_SECONDS_MAX
         return is_recent and self._reported_health is not Health.HEALTHY
 
     @property
     def receive_time(self) -> float:
         return self._receive_time
+
+    def get_load(self) -> int:
+        if monotonic() - max(self._report_time, self._failure_time) > _LOAD_REFRESH_SECONDS:
+            self._ensure_ping()
+        return self._job_load
 
     def measure_silence(self) -> float:
         """Return for how long a ping is overdue. Sends one unless the peer was just heard."""
@@ -148,12 +156,12 @@ class FailureDetector:
             self._delay.add_sample(delay, now)
             self._shared_delay.add_sample(min(delay, _SHARED_DELAY_SECONDS_MAX), now)
 
-    def record_report(self, health: Health) -> None:
+    def record_report(self, health: Health, job_load: int = 0) -> None:
         """Record what a pong or a heartbeat says about its sender."""
         now, is_impaired = monotonic(), health is Health.IMPAIRED
         if is_impaired and self._reported_health is not Health.IMPAIRED:
             self._impairments.record_silence(now)
-        self._reported_health = health
+        self._reported_health, self._job_load, self._report_time = health, job_load, now
         # If many peers are impaired, the cause is load, to which a hedge would add.
         self.is_impaired = is_impaired and self._impairments.get_timeout_factor(now) == 1
         if self.is_impaired:

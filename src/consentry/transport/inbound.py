@@ -33,11 +33,16 @@ class Server:
     """Accepts connections, and keeps at most one per peer and lane."""
 
     def __init__(
-        self, identity: TlsIdentity, dispatcher: Dispatcher, get_health: Callable[[], Health]
+        self,
+        identity: TlsIdentity,
+        dispatcher: Dispatcher,
+        get_health: Callable[[], Health],
+        get_load: Callable[[Peer], int],
     ) -> None:
         self.identity = identity
         self.dispatcher = dispatcher
         self.get_health = get_health
+        self.get_load = get_load
         self.heartbeats = Heartbeats()
         self._loop = asyncio.get_running_loop()
         self._listeners: list[socket.socket] = []
@@ -131,9 +136,11 @@ class InboundConnection(Connection):
         self._start_handshake(tcp_socket, context, None)
 
     def send_report(self, kind: int) -> None:
-        """Send a pong or a heartbeat, whose payload is this node's `Health`."""
+        """Send a pong or a heartbeat, whose payload is this node's `Health` and load."""
+        assert self.peer is not None
         self._reported_health = health = self._server.get_health()
-        self.send(framing.encode_frame(kind, payload=bytes([health])), is_urgent=True)
+        payload = bytes([health]) + self._server.get_load(self.peer).to_bytes(4)
+        self.send(framing.encode_frame(kind, payload=payload), is_urgent=True)
 
     def _authenticate_peer(self, tls: ssl.SSLObject) -> None:
         self.peer = Peer(self._server.identity.authenticate(tls), self._connection_id)

@@ -45,6 +45,7 @@ class Peer:
 
 class Transport(Protocol):
     hedge_budget: HedgeBudget
+    get_local_load: Callable[[], int]  # Pongs and heartbeats carry it to this member's other nodes
 
     def register(
         self,
@@ -88,6 +89,9 @@ class Transport(Protocol):
 
     def is_suspected(self, node: NodeId) -> bool:
         """Whether `node` was last silent or impaired. If so, this probes it in the background."""
+
+    def get_load(self, node: NodeId) -> int:
+        """Return the last reported load of a node of this member, and ping it for a new one."""
 
     def are_unreachable(self, nodes: Sequence[NodeId], extra_seconds: float = 0.0) -> bool:
         """Return whether each of `nodes` has left a ping unanswered for most of a second.

@@ -40,7 +40,8 @@ class TlsTransport:
         self._dispatcher = Dispatcher(node.member)
         self._scheduling = SchedulingMeter()
         self.is_ledger_impaired: Callable[[], bool] = bool
-        self._server = Server(identity, self._dispatcher, self._get_health)
+        self.get_local_load: Callable[[], int] = int
+        self._server = Server(identity, self._dispatcher, self._get_health, self._get_load_for)
         self._local_peer = Peer(node, _LOCAL_CONNECTION_ID)
         self._local_calls = PendingCalls(node)
         self._links: dict[NodeId, Link] = {}
@@ -152,6 +153,16 @@ class TlsTransport:
             await asyncio.sleep(0)
         else:
             await link.detector.wait_until_silent(includes_impairment=includes_impairment)
+
+    def get_load(self, node: NodeId) -> int:
+        return (
+            self.get_local_load()
+            if node == self._node
+            else self._get_link(node).detector.get_load()
+        )
+
+    def _get_load_for(self, peer: Peer) -> int:
+        return self.get_local_load() if peer.member == self._node.member else 0
 
     def are_unreachable(self, nodes: Sequence[NodeId], extra_seconds: float = 0.0) -> bool:
         try:

@@ -161,11 +161,11 @@ class OutboundConnection(Connection):
                         calls.finish(call_id, error)
             elif kind == framing.ERROR:
                 calls.finish(call_id, _decode_error(payload))
-            elif kind == framing.PONG:
-                self._detector.record_pong()
-                self._detector.record_report(Health(min(int.from_bytes(payload), Health.IMPAIRED)))
-            elif kind == framing.HEARTBEAT:
-                self._detector.record_report(Health(min(int.from_bytes(payload), Health.IMPAIRED)))
+            elif kind in (framing.PONG, framing.HEARTBEAT):
+                if kind == framing.PONG:
+                    self._detector.record_pong()
+                health = Health(min(int.from_bytes(payload[:1]), Health.IMPAIRED))
+                self._detector.record_report(health, int.from_bytes(payload[1:5]))
             else:
                 raise ProtocolError(f"unexpected frame kind {kind} from a server")
 

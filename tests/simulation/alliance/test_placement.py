@@ -48,7 +48,7 @@ def test_escrow_that_was_saturated_takes_its_share_of_a_burst(monkeypatch):
     run_simulation(run_scenario())
 
 
-def test_consecutive_runs_use_one_node_and_probe_one_escrow(monkeypatch):
+def test_consecutive_runs_use_one_node_and_send_no_probe(monkeypatch):
     computations, probed = slow_computations(monkeypatch, 0), set()
 
     async def run_scenario():
@@ -58,8 +58,8 @@ def test_consecutive_runs_use_one_node_and_probe_one_escrow(monkeypatch):
             )
             for _ in range(5):
                 await workload.run_analysis(workload.create_draft(escrows=ESCROWS))
-            assert {machine.node for machine, _ in computations} == probed
-            assert len(probed) == 1
+            assert len({machine.node for machine, _ in computations}) == 1
+            assert not probed
 
     run_simulation(run_scenario())
 

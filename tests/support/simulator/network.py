@@ -169,6 +169,8 @@ class SimulatedTransport:
         self._roster = environment.roster
         self._silence_times = {}
         self.hedge_budget = HedgeBudget()
+        self.get_local_load = int
+        self._loads = {}
         network.transports[self.node] = self
 
     def register(self, request_type, handler):
@@ -225,6 +227,15 @@ class SimulatedTransport:
 
     def is_suspected(self, node):
         return self._network.is_silent(self.node, node)
+
+    def get_load(self, node):
+        """Like a ping, each call updates only the result of the next one."""
+        if node == self.node:
+            return self.get_local_load()
+        load = self._loads.get(node, 0)
+        if not self.is_suspected(node):
+            self._loads[node] = self._network.transports[node].get_local_load()
+        return load
 
     def are_unreachable(self, nodes, extra_seconds=0.0):
         now, key = self._network.loop.now, frozenset(nodes)

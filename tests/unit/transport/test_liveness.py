@@ -217,3 +217,15 @@ async def test_busy_node_is_avoided_but_only_an_impaired_one_is_hedged(
         assert network.blocked_count == expected_count
         network.unblocked.set_result(None)
         await call
+
+
+@run_async
+async def test_pongs_carry_the_load_only_within_a_member(tmp_path):
+    with Network(tmp_path) as network:
+        nodes = [*network.add_member("bank", 3), *network.add_member("other")]
+        loaded, sibling, _, outsider = map(network.start_node, nodes)
+        loaded.get_local_load = lambda: 300
+        await wait_until(lambda: sibling.get_load(nodes[0]) == 300)
+        outsider.get_load(nodes[0])
+        await wait_until(lambda: outsider._links[nodes[0]].detector._report_time)
+        assert outsider.get_load(nodes[0]) == 0
