@@ -21,6 +21,7 @@ _RETRY_AFTER_SECONDS_MAX = 10
 # Approvals that take longer, although no officer or failure delays them, indicate congestion.
 _APPROVAL_SECONDS_MAX = 1.0
 _PERMIT_SECONDS_MAX = 0.3  # Lower, so that resumed runs yield to new ones
+_INITIAL_RESUMED_RUN_COUNT = 2  # The backlogs of many members resume at the same time.
 _REQUEST_COUNT_PER_APPROVER = 4
 # A longer computation is limited by its escrow's admission, and a silent member blocks nothing.
 _SLOT_SECONDS_MAX = 5.0
@@ -49,6 +50,10 @@ class _FairLimiter:
         self._expiry_timers: dict[_Slot, asyncio.TimerHandle] = {}  # Of the granted slots
         self._slot_counts: Counter[str] = Counter()
         self._uncongested_at = -math.inf  # The start of the last sample that met no queue
+
+    @property
+    def is_idle(self) -> bool:
+        return not self._expiry_timers
 
     def request_slot(self, user: str) -> _Slot:
         slot = _Slot(user)
@@ -139,6 +144,8 @@ class QueueEntry:
         """Join the queue unless the run is admitted. Return whether it is admitted now."""
         if self._held is None:
             limiter = self._queue.resumed_runs if self.is_resumed else self._queue.new_runs
+            if self.is_resumed and limiter.is_idle:
+                limiter.limit = _INITIAL_RESUMED_RUN_COUNT
             self._wait_seconds += _get_time() - self._changed_at
             self._held, self._changed_at = (limiter, limiter.request_slot(self._user)), _get_time()
         return self._held[1].granted.is_set()
