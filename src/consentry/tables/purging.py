@@ -71,12 +71,13 @@ async def delete_history(
     """Delete the parts that the purge in `snapshot`, which `version` has committed, covers."""
     assert snapshot.purge is not None
     name, kept_parts = snapshot.table.name, set(snapshot.parts)
-    table_names = {
-        snapshot_id: table_name
-        async for item in catalog.iter_versions(snapshot.purge.first_version, version.number)
-        for table_name, snapshot_id in item.snapshot_ids.items()
-    }
-    table_names.pop(snapshot.table.snapshot_id, None)  # Absent if the table does not exist
+    table_names: dict[str, str] = {}  # By snapshot id
+    async for item in catalog.iter_versions(snapshot.purge.first_version, version.number):
+        table_names.update(zip(item.snapshot_ids.values(), item.snapshot_ids, strict=True))
+        for purge in item.purges:
+            if purge.catalog_version == item.number and purge.table:  # It need not exist.
+                table_names[purge.snapshot_id] = purge.table
+    del table_names[snapshot.table.snapshot_id]
     affected_ids = []
     parts_by_table: defaultdict[str, set[Part]] = defaultdict(set)  # Since each one's last purge
     for snapshot_id, table_name in table_names.items():

@@ -86,10 +86,12 @@ def test_purge_of_a_dropped_table_covers_its_snapshots(simulate):
             await upkeep.delete_rows(ADMIN, "misspelled", request)
         with pytest.raises(NotFoundError):
             await upkeep.delete_rows(ADMIN, NAME, DeletionRequest("id = 1"))
-        _, catalog_version = await upkeep.delete_rows(ADMIN, NAME, request)
-        _, history = await upkeep.delete_purged_parts(catalog_version)
-        assert history.snapshot_ids == (table.snapshot_id,)
-        assert not machine.list_files()
+        for expected_part_count in (1, 0):
+            _, catalog_version = await upkeep.delete_rows(ADMIN, NAME, request)
+            _, history = await upkeep.delete_purged_parts(catalog_version)
+            assert history.snapshot_ids == (table.snapshot_id,)
+            assert history.part_count == expected_part_count
+            assert not machine.list_files()
 
     simulate(run_scenario, node_count=1)
 
