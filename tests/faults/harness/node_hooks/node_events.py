@@ -80,8 +80,8 @@ def _report_fetches(log_event):
 def _report_cell_grants(log_event):
     create_cell_release = fragments.create_cell_release
 
-    def create_and_report(resources, state, contract, plan, attempt, *arguments):
-        release = create_cell_release(resources, state, contract, plan, attempt, *arguments)
+    def create_and_report(resources, state, contract, attempt, *arguments):
+        release = create_cell_release(resources, state, contract, attempt, *arguments)
         sets = release.scan.cells.retained.values()
         log_event(
             "cell_grant",
