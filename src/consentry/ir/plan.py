@@ -136,6 +136,14 @@ EAGER_REWRITES = "deliminator,grouping_sets"
 TOP_N_COMMENT = "/* __consentry_top_n */ "
 
 
+class SqlTraits(Struct, frozen=True, omit_defaults=True):
+    """What a worker must know of a statement and its steps, to choose DuckDB's settings."""
+
+    has_positional_join: bool = False
+    # Only in generated SQL is a recursion's working table the right input of its join.
+    has_generated_recursion: bool = False
+
+
 class Query(Struct, frozen=True, omit_defaults=True):
     """A statement over fragments, reused steps and steps."""
 
@@ -148,6 +156,7 @@ class Query(Struct, frozen=True, omit_defaults=True):
     has_eager_rewrite: bool = False
     # DuckDB needs distinct counts to order such joins, so the job copies its inputs into tables.
     has_join_cycle: bool = False
+    traits: SqlTraits = SqlTraits()
 
 
 class ColumnUsage(Struct, frozen=True):
@@ -175,6 +184,7 @@ class KeyFlow(Struct, frozen=True, omit_defaults=True):
     # each hop's new keys, until there is none. No row is in two answers.
     is_traced: bool = False
     other_inputs: tuple[str, ...] = ()  # The fragments that `keys_sql` reads besides the source
+    traits: SqlTraits = SqlTraits()  # Of `keys_sql`
 
 
 class KeyCheck(Struct, frozen=True):
@@ -250,7 +260,8 @@ class Plan(Struct, frozen=True, omit_defaults=True):
 
     def create_key_plan(self, flow: KeyFlow) -> "Plan":
         """Return the plan whose result is the keys of `flow`."""
-        query = Query(RESULT_QUERY, flow.keys_sql, (Column("key", flow.key_match.key_type),))
+        columns = (Column("key", flow.key_match.key_type),)
+        query = Query(RESULT_QUERY, flow.keys_sql, columns, traits=flow.traits)
         fragments = map(self.get_fragment, (flow.source_fragment, *flow.other_inputs))
         return Plan(tuple(fragments), (query,), ())
 

@@ -19,7 +19,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from consentry.ir.plan import Column, Plan, PlanRequest, ReusedStep, ReuseRequest, Step
+from consentry.ir.plan import Column, Plan, PlanRequest, ReusedStep, ReuseRequest, SqlTraits, Step
 from consentry.ir.scans import ScanExpression
 from consentry.model.errors import ConflictError
 
@@ -27,7 +27,6 @@ from consentry.model.errors import ConflictError
 TASK_INDEX_PARAMETER = "_task_index"
 TASK_COUNT_MAX = 1 << 22
 HASH_KEY_COUNT_MAX = 8
-RECURSION_PREFIX = "_recursion_"  # Starts the name of a recursive CTE in generated SQL
 
 # Which rows of an input a task reads. hash: those of its bucket. split: any share, provided that
 # each row reaches exactly one task. broadcast: all rows.
@@ -84,6 +83,7 @@ class Stage(Struct, frozen=True, omit_defaults=True):
     # Each task first saves its piece of these, which `sql` and later steps then read by name.
     steps: tuple[Step, ...] = ()
     has_join_cycle: bool = False  # As in `Query`
+    traits: SqlTraits = SqlTraits()
 
     @property
     def is_single(self) -> bool:

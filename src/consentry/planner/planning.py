@@ -12,6 +12,7 @@ from dataclasses import dataclass, replace
 from msgspec import structs
 
 from consentry.dialect.database import format_identifier
+from consentry.dialect.syntax import iter_nodes
 from consentry.ir.expressions import UnsupportedError
 from consentry.ir.plan import (
     TOP_N_COMMENT,
@@ -22,6 +23,7 @@ from consentry.ir.plan import (
     Query,
     ReusedStep,
     ReuseRequest,
+    SqlTraits,
     Step,
     TableSchema,
 )
@@ -59,6 +61,7 @@ from consentry.planner.privacy.group_checks import (
 )
 from consentry.planner.relation_sql import (
     can_format_relation,
+    find_traits,
     format_relation,
     list_iterated_reads,
 )
@@ -86,6 +89,14 @@ class Draft:
     @property
     def checks(self) -> tuple[Relation, ...]:
         return () if self.check is None else (self.check,)
+
+    def find_traits(self, generated_root: Relation | None) -> SqlTraits:
+        """`generated_root` is None if the query runs as it was written."""
+        traits = SqlTraits() if generated_root is None else find_traits(generated_root)
+        # Unlike a relation, the bound plan also has the joins of steps and of an opaque query.
+        nodes = iter_nodes(self.query.bound.plan)
+        is_positional = any(node.get("type") == "LOGICAL_POSITIONAL_JOIN" for node in nodes)
+        return structs.replace(traits, has_positional_join=is_positional)
 
     @property
     def can_be_generated(self) -> bool:
@@ -261,6 +272,7 @@ class Planner:
             group_check_sql=check_sql,
             has_eager_rewrite=has_eager_rewrite,
             has_join_cycle=has_join_cycle(draft.root),
+            traits=draft.find_traits(root if is_generated else None),
         )
 
     def _format_statement(

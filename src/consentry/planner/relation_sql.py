@@ -12,7 +12,7 @@ from consentry.ir.expressions import (
     get_column_indexes,
     is_comparison,
 )
-from consentry.ir.plan import TOP_N_COMMENT
+from consentry.ir.plan import TOP_N_COMMENT, SqlTraits
 from consentry.ir.predicates import is_within
 from consentry.ir.relations import (
     Aggregate,
@@ -35,7 +35,6 @@ from consentry.ir.relations import (
     WorkingTable,
     list_relations,
 )
-from consentry.ir.stages import RECURSION_PREFIX
 from consentry.planner.analysis.lineage import demand_columns, trace_columns
 from consentry.planner.fragments import format_stored_column
 from consentry.planner.rewrites.join_order import has_many_cross_products, order_joins
@@ -44,6 +43,7 @@ from consentry.planner.rewrites.nearest_joins import add_sign_columns
 # Returns a query for the given columns of a scan.
 ScanFormatter = Callable[[Scan, Sequence[int]], str]
 
+_RECURSION_PREFIX = "_recursion_"
 _RELATION_DEPTH_MAX = 200  # Keeps nested subqueries within the limit of DuckDB's parser
 
 
@@ -55,6 +55,15 @@ def format_relation(root: Relation, names: Sequence[str], format_scan: ScanForma
     comment = "" if signed is None else TOP_N_COMMENT
     sql = f"SELECT {comment}{', '.join(items)} FROM {formatter.sources[formatter.root]}"
     return f"WITH RECURSIVE {', '.join(formatter.ctes)} {sql}" if formatter.ctes else sql
+
+
+def find_traits(root: Relation) -> SqlTraits:
+    """Return the traits of the SQL that `format_relation` generates for `root`."""
+    relations = list_relations([root])
+    return SqlTraits(
+        any(isinstance(item, Join) and item.kind == "POSITIONAL" for item in relations),
+        any(isinstance(item, Recursion) for item in relations),
+    )
 
 
 def can_format_relation(root: Relation, column_count: int) -> bool:
@@ -110,12 +119,12 @@ class _Formatter:
                 raise UnsupportedError(f"the plan is deeper than {_RELATION_DEPTH_MAX} relations")
             if isinstance(relation, WorkingTable):
                 recursions.add(relation.cte_index)
-                self.sources[relation] = f"{RECURSION_PREFIX}{relation.cte_index}"
+                self.sources[relation] = f"{_RECURSION_PREFIX}{relation.cte_index}"
                 continue
             sql, name = self._format_query(relation), f"_shared_{len(self.ctes)}"
             if isinstance(relation, Recursion):
                 recursions.discard(relation.cte_index)
-                name = f"{RECURSION_PREFIX}{relation.cte_index}"
+                name = f"{_RECURSION_PREFIX}{relation.cte_index}"
             elif consumer_counts[relation] < 2 and relation not in iterated_reads:
                 self.sources[relation] = f"({sql})"
                 continue

@@ -45,10 +45,9 @@ def _compute_shares(
     request: TaskRequest, target: io.FileIO
 ) -> tuple[list[BucketSegment], list[StepSummaries]]:
     outputs, summaries, offset = [], [], 0
-    statements = [request.task.stage.sql, *(step.sql for step in request.task.stage.steps)]
     for share_index, share in enumerate(request.shares):
         values = {TASK_INDEX_PARAMETER: request.first_task_index + share_index}
-        with open_job_session(request.job, statements, values) as session:
+        with open_job_session(request.job, [request.task.stage.traits], values) as session:
             session.copies_sources = request.task.stage.has_join_cycle
             for item, relation in zip(
                 request.task.stage.inputs, request.job.relations, strict=True

@@ -10,11 +10,7 @@ from pathlib import Path
 import pyarrow
 
 from consentry.columnar.validation import validate_batch
-from consentry.escrow.compute.conditions import (
-    check_postconditions,
-    run_group_checks,
-    write_result,
-)
+from consentry.escrow.compute.conditions import check_postconditions, run_group_checks, write_result
 from consentry.escrow.compute.field_metadata import remove_metadata
 from consentry.escrow.compute.relations import create_table_source
 from consentry.escrow.compute.segment_filters import add_staged_sources
@@ -27,19 +23,16 @@ from consentry.ir.plan import (
     RESULT_QUERY,
     Query,
     ReusedStep,
+    SqlTraits,
     Step,
 )
-from consentry.ir.stages import RECURSION_PREFIX
 from consentry.model.errors import RefusalReason, RefusedError
 from consentry.model.sql import deduplicate_names, quote_identifier
 from consentry.model.thresholds import get_thresholds
 from consentry.streams.codec.segments import open_untrusted_stream
 from consentry.streams.codec.value_checks import check_values
 from consentry.streams.key_lists import create_join_keys, format_key_list_sql
-from consentry.wire.contract import (
-    MIN_RESULT_GROUP_SIZE_PARAMETER,
-    Conditions,
-)
+from consentry.wire.contract import MIN_RESULT_GROUP_SIZE_PARAMETER, Conditions
 from consentry.workers import database, sandbox
 from consentry.workers.checksums import ChecksumWriter, verify_segments
 from consentry.workers.interface import JOIN_KEY_BYTES_MAX, JoinKeys
@@ -167,9 +160,9 @@ def _get_result_query(request: ComputeRequest) -> Query:
 
 @contextlib.contextmanager
 def open_job_session(
-    request: ComputeRequest, statements: Iterable[str], values: Mapping[str, object] = {}
+    request: ComputeRequest, traits: Iterable[SqlTraits], values: Mapping[str, object] = {}
 ) -> Iterator[Session]:
-    """Yield an empty session for `statements`. `values` are bound besides the parameters."""
+    """Yield an empty session for SQL with `traits`. `values` are bound besides the parameters."""
     parameters = database.get_parameter_values(request.parameters) | {
         MIN_GROUP_SIZE_PARAMETER: request.conditions.min_group_size or 1,
         MIN_RESULT_GROUP_SIZE_PARAMETER: request.conditions.min_result_group_size,
@@ -177,7 +170,7 @@ def open_job_session(
     }
     thread_count = _choose_thread_count(_estimate_row_count(request), request.memory_bytes)
     thread_count = min(thread_count, request.thread_count_max or thread_count)
-    if any("POSITIONAL JOIN" in sql for sql in statements):
+    if any(item.has_positional_join for item in traits):
         thread_count = 1  # Several threads interleave the branches of a union on its left side
     with open_session(parameters, thread_count, request.memory_bytes) as session:
         yield session
@@ -191,15 +184,14 @@ def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]
     """Yield a session with the plan's fragments, reused steps and steps, if its groups pass."""
     # DuckDB hashes the table that a recursion joins, and cannot spill that. So the retry after an
     # out-of-memory error hashes the working table instead, and scans the other in each iteration.
-    has_recursion = any(RECURSION_PREFIX in query.sql for query in request.plan.queries)
+    traits = [query.traits for query in request.plan.queries]
+    has_recursion = any(item.has_generated_recursion for item in traits)
     optimizers = "build_side_probe_side" if has_recursion and request.thread_count_max == 1 else ""
-    statements = [query.sql for query in request.plan.queries]
-    statements += [step.sql for step in request.plan.steps]
     with (
         verify_inputs_afterwards(request),
         database.disable_optimizers(optimizers),
         database.disable_optimizers(EAGER_REWRITES if request.avoids_eager_rewrites else ""),
-        open_job_session(request, statements) as session,
+        open_job_session(request, traits) as session,
     ):
         session.copies_sources = any(query.has_join_cycle for query in request.plan.queries)
         for reused_step in request.plan.reused_steps:

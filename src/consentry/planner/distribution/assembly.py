@@ -38,7 +38,7 @@ from consentry.planner.distribution.exchanges import Output, Read
 from consentry.planner.distribution.expansions import trace_statements
 from consentry.planner.distribution.placement import Placement
 from consentry.planner.distribution.saved_steps import extract_steps
-from consentry.planner.relation_sql import format_relation
+from consentry.planner.relation_sql import find_traits, format_relation
 from consentry.planner.rewrites.equivalences import unshare_scans
 
 _UNTRANSFERABLE_TYPES = (UNKNOWN_TYPE_PREFIX, NULL_TYPE, "AGGREGATE_STATE", "VARIANT")
@@ -162,6 +162,7 @@ class Assembler:
             min(round(output.byte_count), _ESTIMATED_BYTES_MAX),
             steps,
             has_join_cycle(root),
+            find_traits(root),
         )
         # Each share of a divided input would save all rows of a step that does not read it.
         saved = (item for item in list_relations([output.relation]) if isinstance(item, Saved))

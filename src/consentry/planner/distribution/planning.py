@@ -15,14 +15,7 @@ from consentry.ir.expressions import (
     get_column_indexes,
     iter_subexpressions,
 )
-from consentry.ir.plan import (
-    STAGED_ROW_ID,
-    Column,
-    Fragment,
-    PlanRequest,
-    Query,
-    ReusedStep,
-)
+from consentry.ir.plan import STAGED_ROW_ID, Column, Fragment, PlanRequest, Query, ReusedStep
 from consentry.ir.predicates import is_hashable, is_key_equality
 from consentry.ir.relations import (
     Aggregate,
@@ -42,7 +35,6 @@ from consentry.ir.relations import (
     rewrite_relations,
 )
 from consentry.ir.stages import (
-    RECURSION_PREFIX,
     FragmentKeys,
     FragmentLayout,
     StagePlan,
@@ -85,7 +77,9 @@ def create_stage_plan(request: StageRequest) -> StagePlan | None:
     with suppress(UnsupportedError):
         stage_plan = _create_stage_plan(request)
         # Only in generated SQL is the working table a join's right input, whose hash table fits.
-        has_recursion = any(RECURSION_PREFIX in query.sql for query in stage_plan.final.queries)
+        has_recursion = any(
+            query.traits.has_generated_recursion for query in stage_plan.final.queries
+        )
         if has_recursion or not all(stage.is_single for stage in stage_plan.stages):
             return stage_plan
     return None
@@ -268,4 +262,5 @@ def _format_query(draft: Draft, relations: Iterator[Relation], measures_groups: 
         columns,
         check_sql,
         has_join_cycle=has_join_cycle(relation),
+        traits=draft.find_traits(relation),
     )

@@ -6,14 +6,14 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from consentry.ir.plan import JOIN_KEY_COUNT_MAX, Column, ColumnUsage, KeyFlow, Plan
+from consentry.ir.plan import JOIN_KEY_COUNT_MAX, Column, ColumnUsage, KeyFlow, Plan, SqlTraits
 from consentry.ir.relations import list_scans
 from consentry.ir.scan_sql import format_distinct_keys
 from consentry.model.errors import InvalidContractError
 from consentry.planner.analysis.lineage import OUTPUT, demand_columns, trace_columns
 from consentry.planner.inference.reads import FragmentReads, Key
 from consentry.planner.inference.traces import Trace, iter_traces
-from consentry.planner.relation_sql import ScanFormatter, format_relation
+from consentry.planner.relation_sql import ScanFormatter, find_traits, format_relation
 from consentry.planner.scan_terms import (
     create_owner_expression,
 )
@@ -161,6 +161,7 @@ def _iter_flows(route: KeyRoute, format_scan: ScanFormatter) -> Iterator[KeyFlow
                 expression,
                 trace is not None,
                 tuple(name for name in route.input_names if name != key.fragment.name),
+                find_traits(trace.frontier) if trace else SqlTraits(),
             )
 
 
