@@ -59,7 +59,7 @@ class LoadReports:
     async def _refresh_loads(self) -> None:
         """Ping the other nodes until they report no job, so that no stale load remains."""
         while True:
-            await asyncio.sleep(_OFFER_SECONDS / 4)
+            await asyncio.sleep(_OFFER_SECONDS / 2)
             if not any(self._get_loads().values()):
                 return
 
