@@ -57,6 +57,13 @@ def test_dropped_data_port_is_avoided_until_it_recovers(testbed, users, usual_en
     wait_until(lambda: sender in list_ends(run_analysis(users), "sender"), f"a use of {sender}")
 
 
+def test_run_leaves_an_escrow_node_without_a_data_path(testbed, users, usual_ends):
+    _, receiver = usual_ends
+    with testbed.drop_data_ports([receiver]):
+        for _ in range(2):
+            assert receiver not in list_ends(run_analysis(users), "receiver")
+
+
 def test_node_without_its_majority_is_avoided(testbed, users, usual_ends):
     sender, _ = usual_ends
     with testbed.cut_links([sender], set(testbed.list_nodes(OWNER)) - {sender}):

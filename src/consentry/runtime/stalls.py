@@ -29,6 +29,7 @@ class PathHealth(Generic[PathT]):
     def __init__(self) -> None:
         self._stall_times: dict[PathT, float] = {}
         self._gaps = DecayingPeak()
+        self._consecutive_stall_count = 0  # Of paths, since the last progress on any path
         self._silences = SilenceCounter(tolerated_count=2)
 
     def is_stalled(self, path: PathT) -> bool:
@@ -44,16 +45,20 @@ class PathHealth(Generic[PathT]):
     def record_stall(self, path: PathT, now: float) -> None:
         if path not in self._stall_times:  # One fault stalls many streams.
             self._silences.record_silence(now)
+            self._consecutive_stall_count += 1
         self._stall_times[path] = now
 
     def record_progress(self, path: PathT, gap_seconds: float, now: float) -> None:
         self._stall_times.pop(path, None)
+        self._consecutive_stall_count = 0
         if gap_seconds < _GAP_SECONDS_MAX:
             self._gaps.add_sample(gap_seconds, now)
 
     def scale_timeout(self, seconds: float, now: float) -> float:
         """Lengthen a timeout while healthy streams have long gaps, or many paths stall at once."""
         seconds = max(seconds, 2 * self._gaps.get_seconds(now))
+        if self._consecutive_stall_count > 2:  # Under load, some path would still deliver.
+            return seconds
         return min(seconds * self._silences.get_timeout_factor(now), _TIMEOUT_SECONDS_MAX)
 
 

@@ -12,6 +12,8 @@ def test_many_stalled_paths_lengthen_timeouts_for_a_while():
     paths = PathHealth()
     for path in "abcd":
         paths.record_stall(path, now=1.0)
+    assert paths.scale_timeout(0.5, now=1.0) == 0.5  # No path delivers, so this node is at fault.
+    paths.record_progress("e", gap_seconds=0.0, now=1.0)
     assert paths.scale_timeout(0.5, now=1.0) == 4.5
     assert paths.scale_timeout(0.5, now=10.0) == 0.5
 

@@ -15,6 +15,8 @@ ResultT = TypeVar("ResultT")
 
 # Giving up discards what the attempt has staged from the other members.
 _TOTAL_STALL_SECONDS_MAX = 5.0
+# If most replicas stall this early, the fault is probably on this node's own data path.
+_EARLY_STALL_SECONDS = 3.5
 _SPOOL_SILENCE_SECONDS = 1.5
 _LAG_SECONDS, _LAG_SHARE = 1.0, 0.1
 
@@ -50,7 +52,8 @@ async def pull_from_replicas(
     """Call `pull` with the healthy one of `nodes` at `offset`, and with the next on each stall.
 
     `pull` passes its event to `Workspace.pull`. Each call is a request of its own, which the sender
-    checks and logs. Raises `UnavailableError` once all of `nodes` have failed or stalled.
+    checks and logs. Raises `UnavailableError` once all of `nodes` have failed or stalled, or most
+    have stalled early.
 
     With `is_spooled`, the first of `nodes` has the rows ready, and any other would have to scan a
     whole part range. It is then always asked first, and a late ping does not count against it.
@@ -59,13 +62,17 @@ async def pull_from_replicas(
     """
     transport, member = resources.transport, nodes[0].member
     stalls = {node: asyncio.Event() for node in nodes}
-    has_stalled = asyncio.Event()
+    has_stalled, has_majority_stalled = asyncio.Event(), asyncio.Event()
+    running_nodes, loop = set[NodeId](), asyncio.get_running_loop()
+    early_deadline = loop.time() + _EARLY_STALL_SECONDS
 
     async def pull_from_node(node: NodeId) -> ResultT:
         stalls[node].clear()
+        running_nodes.add(node)
         try:
             return await pull(node, stalls[node])
         finally:
+            running_nodes.discard(node)
             stalls[node].set()
 
     async def wait_until_stalled(node: NodeId) -> None:
@@ -74,6 +81,9 @@ async def pull_from_replicas(
         if not (stalls[node].is_set() or transport.hedge_budget.take_token()):
             await stalls[node].wait()
         has_stalled.set()
+        stalled_count = sum(stalls[item].is_set() for item in running_nodes)
+        if 2 * stalled_count > len(nodes) and loop.time() < early_deadline:
+            has_majority_stalled.set()
 
     async def wait_for_total_stall() -> None:
         while True:
@@ -87,7 +97,8 @@ async def pull_from_replicas(
             await wait_for_total_stall()
         else:
             await has_stalled.wait()
-            await wait_for_first([wait_for_total_stall(), wait_until_unreachable(transport, nodes)])
+            silence = wait_until_unreachable(transport, nodes)
+            await wait_for_first([wait_for_total_stall(), has_majority_stalled.wait(), silence])
         raise UnavailableError(f"no node of {member} delivers the stream")
 
     ranked = nodes if is_spooled else _rank_nodes(resources, nodes, offset)
