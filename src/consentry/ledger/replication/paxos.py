@@ -39,6 +39,8 @@ from consentry.runtime.environment import Environment
 ABANDONED_SECONDS = 3.0
 # A proposer waits this many rounds for a competing proposer, however slow the disks are.
 CONTENTION_ROUND_COUNT = 5
+# One lost message makes a round slow too, so the limit of that wait starts low and doubles.
+_FIRST_CONTENTION_WAIT_SECONDS_MAX = 1.0
 CONTENTION_WAIT_SECONDS_MAX = 15.0
 _CONTENTION_POLL_SECONDS = 0.02
 
@@ -155,6 +157,7 @@ class Proposer:
         """
         round_number, get_time = 1, asyncio.get_running_loop().time
         backoff = create_backoff(self._environment.random)
+        wait_seconds_max = _FIRST_CONTENTION_WAIT_SECONDS_MAX
         for _ in range(ATTEMPT_COUNT_MAX):
             ballot = (round_number, self._environment.boot_id, next(self._counter))
             proposal, started_at = own_proposal, get_time()
@@ -169,17 +172,21 @@ class Proposer:
                 raise create_unavailable_error(result)
             if isinstance(result, Rejection):
                 round_number = max(round_number, result.promised[0]) + 1
-                if chosen := await self._wait_for_competing_proposer(key, get_time() - started_at):
+                seconds = get_time() - started_at
+                if chosen := await self._wait_for_competing_proposer(
+                    key, seconds, wait_seconds_max
+                ):
                     return chosen
+                wait_seconds_max = min(2 * wait_seconds_max, CONTENTION_WAIT_SECONDS_MAX)
             await backoff.sleep()
         raise UnavailableError(f"no value was chosen for key {key!r} in {ATTEMPT_COUNT_MAX} rounds")
 
-    async def _wait_for_competing_proposer(self, key: str, round_seconds: float) -> Record | None:
+    async def _wait_for_competing_proposer(
+        self, key: str, round_seconds: float, wait_seconds_max: float
+    ) -> Record | None:
         """Return the chosen record, or None if the competing proposer has not finished in time."""
         get_time = asyncio.get_running_loop().time
-        deadline = get_time() + min(
-            CONTENTION_ROUND_COUNT * round_seconds, CONTENTION_WAIT_SECONDS_MAX
-        )
+        deadline = get_time() + min(CONTENTION_ROUND_COUNT * round_seconds, wait_seconds_max)
         while (record := self._store.get_record(key)) is None and get_time() < deadline:
             await asyncio.sleep(min(round_seconds, _CONTENTION_POLL_SECONDS))
         return record
