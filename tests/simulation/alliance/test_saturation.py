@@ -26,9 +26,9 @@ async def deschedule_in_turn(machines, random):
             machine.resume()
 
 
-@pytest.mark.parametrize("seed", range(2))
-@pytest.mark.parametrize("member", [REQUESTER, ESCROW])
-def test_brief_silences_repeat_no_driver_or_job(member, seed, monkeypatch):
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("members", [[REQUESTER], [ESCROW], [REQUESTER, ESCROW]], ids="+".join)
+def test_brief_silences_repeat_no_driver_or_job(members, seed, monkeypatch):
     computations = slow_computations(monkeypatch, 3)
     drive_run = mock.create_autospec(Driver.drive_run, side_effect=Driver.drive_run)
     monkeypatch.setattr(Driver, "drive_run", drive_run)
@@ -43,10 +43,13 @@ def test_brief_silences_repeat_no_driver_or_job(member, seed, monkeypatch):
                 run_id = (await submit_at_node(workload, gateways[0], str(index))).run_id
                 assert (await wait_until_finished(gateways[1], run_id)).state == "ready"
 
-            machines = world.list_machines(member)
-            scheduler = asyncio.create_task(deschedule_in_turn(machines, world.network.random))
+            schedulers = [
+                asyncio.create_task(deschedule_in_turn(machines, world.network.random))
+                for machines in map(world.list_machines, members)
+            ]
             await asyncio.gather(*map(run_analysis, range(RUN_COUNT)))
-            scheduler.cancel()
+            for scheduler in schedulers:
+                scheduler.cancel()
             assert (drive_run.call_count, len(computations)) == (RUN_COUNT, RUN_COUNT)
 
     run_simulation(run_scenario())
