@@ -229,10 +229,14 @@ def test_dropped_table_starts_empty(alliance):
     assert read_rows(alliance, "dropped") == ROWS[2:]
 
 
-def test_unused_upload_can_be_loaded(alliance, recorded_listings):
+def test_unused_upload_can_be_loaded_and_loaded_parts_survive_a_purge(alliance, recorded_listings):
     content = json.dumps({"part_ids": [recorded_listings["unused_part_id"]]}).encode()
     post_request(alliance, "/v1/tables/uploaded/loads", content)
-    assert read_rows(alliance, "uploaded") == ROWS
+    # Release 0.5.0 recorded no table for an upload.
+    change = alliance.connect(BANK, "admin").delete_rows("dropped", "false", purge=True)
+    assert change.purged_part_count == 1
+    for table in ("uploaded", "payments"):
+        assert read_rows(alliance, table) == ROWS
 
 
 def test_policy_file_gives_the_stored_policy(alliance):
