@@ -35,7 +35,7 @@ that is 5% slow ends the lease at *s* + (*g* − *r*) + 3 / 0.95 < *g* + 3.2 s.
 - **A renewal is a long poll.** With periodic renewals, a client that is not reading would learn of a revocation one period late.
 - **Any node forwards a renewal,** since a load balancer sends each connection elsewhere.
 - **A secret id authorizes a renewal.** A provider's token may expire during a download.
-- **A finished response keeps its fetch open for 10 s.** A buffering proxy acknowledges every byte long before a slow client has them.
+- **A finished response keeps its fetch open for 2 minutes.** A buffering proxy acknowledges every byte long before a slow client has them.
 - **The duration is fixed.** If clients could choose it, a restarted node would have to wait for the maximum before confirming any hold.
   With 3 s, leases are continuous up to a round trip of 1.5 s, and a download fails from 3 s.
 
@@ -58,5 +58,9 @@ The first revocation after a restore now takes until 3.2 s after the nodes' star
 
 ## What failed
 
-That wait hid four existing mutations of the hold, and a new one: their scenarios ended before the mutated code could acknowledge.
+The first version stopped reading while the lease was expired. If all connections share one queue, as in an SSH tunnel, the renewal then
+waited behind the unread bytes: with a 2 MB buffer at 2 Mbit/s, a 4 MB result did not arrive in 100 s, against 16 s in 0.5.0. The client now keeps
+reading, and the gateway pauses until the client reports a valid lease. Resuming at each grant would refill the queue before a timely answer.
+
+The wait after a start hid four existing mutations of the hold, and a new one: their scenarios ended before the mutated code could acknowledge.
 The scenarios now outlast the wait.

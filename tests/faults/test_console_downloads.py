@@ -57,6 +57,11 @@ def mask_fetch_id(method, url):
     return method, re.sub(r"\b[0-9a-f]{32}\b", "<fetch id>", f"{address.path}?{address.query}")
 
 
+def omit_renewals(requests):
+    """Return the API requests whose number does not depend on the download's duration."""
+    return [(method, url) for method, url in requests if re.match("/v1/(?!leases/)", url)]
+
+
 def test_load_sends_the_requests_of_the_browser(users, open_result, monkeypatch):
     proposal = submit_analysis(users, "rows")
     page, browser_requests, load_requests = open_result(proposal), [], []
@@ -71,9 +76,7 @@ def test_load_sends_the_requests_of_the_browser(users, open_result, monkeypatch)
 
     monkeypatch.setattr(Downloader, "request", record_request)
     assert users.download_in_console(proposal, 0)["outcome"] == "ok"
-    assert load_requests == [
-        item for item in browser_requests if re.match("/v1/(?!leases/)", item[1])
-    ]
+    assert omit_renewals(load_requests) == omit_renewals(browser_requests)
 
 
 @pytest.mark.parametrize(

@@ -49,10 +49,10 @@ def run_haproxy(alliance, bank, directory, terminates_tls, source_address=TRUSTE
 
 
 class BufferingLink:
-    """Relays TCP to `port`. It reads responses at once, as a proxy with a large buffer does."""
+    """Relays TCP to `port`. All responses share one large queue, as they do in an SSH tunnel."""
 
     def __init__(self, port):
-        self.bytes_per_second = math.inf  # Of each connection's responses
+        self.bytes_per_second = math.inf  # Of the responses
         self.held_byte_count = 0
         self._port = port
         self._hold_threshold = math.inf
@@ -60,7 +60,9 @@ class BufferingLink:
         self._released.set()
         self._sockets = [socket.create_server(("127.0.0.1", 0))]
         self.url = f"https://127.0.0.1:{self._sockets[0].getsockname()[1]}"
+        self._blocks = queue.Queue()
         _start_thread(self._accept_connections)
+        _start_thread(self._write_responses)
 
     def hold_responses(self, after_byte_count=0):
         """Forward nothing more once one connection has received `after_byte_count` in total."""
@@ -72,6 +74,7 @@ class BufferingLink:
 
     def close(self):
         self.release_responses()
+        self._blocks.put(None)
         for item in self._sockets:
             with suppress(OSError), item:
                 item.shutdown(socket.SHUT_RDWR)
@@ -79,18 +82,17 @@ class BufferingLink:
     def _accept_connections(self):
         while True:
             client = self._sockets[0].accept()[0]
-            server, blocks = socket.create_connection(("127.0.0.1", self._port)), queue.Queue()
+            server = socket.create_connection(("127.0.0.1", self._port))
             self._sockets += client, server
             _start_thread(self._forward_requests, client, server)
-            _start_thread(self._read_responses, server, blocks)
-            _start_thread(self._write_responses, client, blocks)
+            _start_thread(self._read_responses, server, client)
 
     def _forward_requests(self, client, server):
         while data := client.recv(_BLOCK_BYTES):
             server.sendall(data)
         server.shutdown(socket.SHUT_RDWR)
 
-    def _read_responses(self, server, blocks):
+    def _read_responses(self, server, client):
         byte_count = 0
         with suppress(OSError):
             while data := server.recv(_BLOCK_BYTES):
@@ -100,16 +102,18 @@ class BufferingLink:
                     self._released.clear()
                 if not self._released.is_set():
                     self.held_byte_count += len(data)
-                blocks.put(data)
-        blocks.put(b"")
+                self._blocks.put((client, data))
+        self._blocks.put((client, b""))
 
-    def _write_responses(self, client, blocks):
-        while data := blocks.get():
+    def _write_responses(self):
+        for client, data in iter(self._blocks.get, None):
             self._released.wait()
             time.sleep(len(data) / self.bytes_per_second)
-            client.sendall(data)
-        self._released.wait()
-        client.shutdown(socket.SHUT_WR)
+            with suppress(OSError):
+                if data:
+                    client.sendall(data)
+                else:
+                    client.shutdown(socket.SHUT_WR)
 
 
 def _start_thread(function, *arguments):

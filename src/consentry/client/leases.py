@@ -2,7 +2,9 @@
 
 import asyncio
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable
+
+import aiohttp
 
 from consentry.client.endpoint import Endpoint, NodeFaultError
 from consentry.client.session import quote
@@ -27,11 +29,12 @@ class Lease:
     def __init__(
         self,
         endpoint: Endpoint,
-        headers: Mapping[str, str],
+        response: aiohttp.ClientResponse,
         requested_at: float,
         on_failure: Callable[[], None],
     ) -> None:
-        """`requested_at` is `read_clock()` before the request whose response has `headers`."""
+        """`requested_at` is `read_clock()` before the request of `response`."""
+        headers, self._content = response.headers, response.content
         try:
             self._path = f"/v1/leases/{quote(headers[LEASE_ID_HEADER])}/renewal"
             self._expires_at = requested_at + float(headers[LEASE_SECONDS_HEADER])
@@ -44,13 +47,16 @@ class Lease:
         self._changed = asyncio.Event()
         self._task = asyncio.create_task(self._run_renewals(on_failure))
 
-    async def wait_until_valid(self) -> None:
-        """Call this after receiving bytes, and before using them."""
-        while self._error is None and read_clock() >= self._expires_at:
-            self._changed.clear()
-            await self._changed.wait()
+    def is_valid(self) -> bool:
+        """Call this after receiving bytes, and before using them. Raises once it has ended."""
         if self._error is not None:
             raise self._error
+        return read_clock() < self._expires_at
+
+    async def wait_until_valid(self) -> None:
+        while not self.is_valid():
+            self._changed.clear()
+            await self._changed.wait()
 
     def close(self) -> None:
         """End the lease. This must precede the receipt."""
@@ -69,13 +75,16 @@ class Lease:
             on_failure()
 
     async def _renew_lease(self) -> None:
-        url = self._endpoint.url
+        url, failure_count = self._endpoint.url, 0
         failure: UnavailableError
-        for _ in range(RENEWAL_ATTEMPT_COUNT):
-            requested_at = read_clock()
+        while failure_count < RENEWAL_ATTEMPT_COUNT:
+            requested_at, byte_count = read_clock(), self._content.total_bytes
+            query = {"pause": None if self.is_valid() else "true"}
             try:
                 async with asyncio.timeout(RENEWAL_TIMEOUT_SECONDS):
-                    grant = await self._endpoint.request("POST", self._path, LeaseGrant)
+                    grant = await self._endpoint.request(
+                        "POST", self._path, LeaseGrant, query=query
+                    )
             except NotFoundError:
                 # Retryable: the permits of the next fetch give the authoritative refusal.
                 raise UnavailableError(f"{url} has stopped the download") from None
@@ -91,5 +100,7 @@ class Lease:
                     f"the round trip to {url} is too long for a download: "
                     f"its lease arrived {delay_seconds:.1f} s after it had expired"
                 )
+            # While result bytes arrive, the answer may only be queued behind them.
+            failure_count = failure_count + 1 if self._content.total_bytes == byte_count else 0
             await asyncio.sleep(RENEWAL_DELAY_SECONDS)
         raise failure

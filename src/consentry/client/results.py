@@ -8,11 +8,12 @@ from typing import TYPE_CHECKING
 
 import aiohttp
 
-from consentry.client.endpoint import Endpoint, Query
+from consentry.client.endpoint import Endpoint, NodeFaultError, Query
 from consentry.client.leases import Lease, read_clock
 from consentry.client.session import Deadline, Session, quote, restart_timeout
 from consentry.client.worker_threads import run_in_thread
 from consentry.model.errors import ConsentryError, RunPendingError
+from consentry.runtime.tasks import wait_for_first
 
 if TYPE_CHECKING:
     import pyarrow
@@ -31,25 +32,45 @@ class _Download:
         self._response: aiohttp.ClientResponse | None = None
         self._lease: Lease | None = None
         self._offset = 0
+        self._unaccepted_chunks: list[bytes] = []  # They wait for a valid lease.
 
     @property
     def is_complete(self) -> bool:
         return self._response is not None and self._response.content.at_eof()
 
-    async def read(self, offset: int, deadline: Deadline, on_skip: Callable[[], None]) -> bytes:
-        """Return bytes from `offset` on, or none at the end of a complete response."""
+    async def read(
+        self, offset: int, deadline: Deadline, on_skip: Callable[[], None]
+    ) -> bytes | None:
+        """Return bytes from `offset` on, or b"" at the end of a complete response.
+
+        Returns None if bytes have arrived without a valid lease. Reading must continue, since the
+        renewal may be queued behind them. The gateway pauses, so only bytes in transit accumulate.
+        """
         while self._response is None or self._lease is None:
             await self._open(deadline)
-        # Every delivery of a run repeats the same stored bytes.
-        while True:
-            with self.endpoint.translate_errors():
-                chunk = await self._response.content.readany()
-            start = offset - self._offset
-            self._offset += len(chunk)
-            if self._offset > offset or not chunk:
-                await self._lease.wait_until_valid()
-                return chunk[start:]
-            on_skip()
+        content, lease = self._response.content, self._lease
+
+        async def receive_chunk() -> None:
+            # Every delivery of a run repeats the same stored bytes.
+            while True:
+                with self.endpoint.translate_errors():
+                    chunk = await content.readany()
+                start = max(offset - self._offset, 0)
+                self._offset += len(chunk)
+                if self._offset > offset or not chunk:
+                    return self._unaccepted_chunks.append(chunk[start:])
+                on_skip()
+
+        if not self._unaccepted_chunks:
+            await receive_chunk()
+        elif self.is_complete:
+            await lease.wait_until_valid()
+        else:
+            await wait_for_first([lease.wait_until_valid(), receive_chunk()])
+        if not lease.is_valid():
+            return None
+        chunks, self._unaccepted_chunks = self._unaccepted_chunks, []
+        return b"".join(chunks)
 
     async def _open(self, deadline: Deadline) -> None:
         self._fetch_id = secrets.token_hex(16)
@@ -66,7 +87,7 @@ class _Download:
             if deadline.is_expired:
                 raise
         else:
-            self._lease = Lease(self.endpoint, self._response.headers, requested_at, self.close)
+            self._lease = Lease(self.endpoint, self._response, requested_at, self.close)
 
     def close(self) -> None:
         """Drop an unfinished connection, then tell any node that nothing more is accepted.
@@ -93,31 +114,44 @@ class ResultStream:
         self._download: _Download | None = None
         self._offset = 0
         self._is_complete = False
+        self._faulty_endpoints: set[Endpoint] = set()  # Since bytes were last accepted
 
     async def read(self, deadline: Deadline, *, is_per_wait: bool = False) -> bytes:
         """Return the next bytes, or none once the whole result has arrived.
 
-        With `is_per_wait`, the bytes that another node repeats after a failover restart the wait.
+        With `is_per_wait`, bytes that repeat earlier ones or wait for a lease restart the wait.
         """
         if self._is_complete:
             return b""
+        timeout_seconds = deadline.get_timeout_seconds()
+        while (chunk := await self._read_once(deadline, timeout_seconds, is_per_wait)) is None:
+            if not is_per_wait:
+                timeout_seconds = deadline.get_timeout_seconds()
+        return chunk
+
+    async def _read_once(
+        self, deadline: Deadline, timeout_seconds: float, is_per_wait: bool
+    ) -> bytes | None:
         current, self._download = self._download, None
         downloads = {current.endpoint: current} if current else {}
-
-        timeout, timeout_seconds = asyncio.timeout(None), deadline.get_timeout_seconds()
+        timeout = asyncio.timeout(None)
 
         def extend_wait() -> None:
             if is_per_wait:
                 restart_timeout(timeout, timeout_seconds)
 
-        async def read_from(endpoint: Endpoint) -> tuple[_Download, bytes]:
+        async def read_from(endpoint: Endpoint) -> tuple[_Download, bytes | None]:
             if endpoint not in downloads:
                 downloads[endpoint] = _Download(self._session, endpoint, self._run_id)
             try:
                 download = downloads[endpoint]
                 return download, await download.read(self._offset, deadline, extend_wait)
-            except Exception:
+            except Exception as error:
                 downloads.pop(endpoint).close()
+                if isinstance(error, NodeFaultError):
+                    self._faulty_endpoints.add(endpoint)
+                    if self._faulty_endpoints.issuperset(self._session.endpoints):
+                        raise ConsentryError(str(error)) from None
                 raise
 
         try:
@@ -131,6 +165,9 @@ class ResultStream:
             for download in downloads.values():
                 if download is not self._download:
                     download.close()
+        if chunk is None:
+            return None
+        self._faulty_endpoints.clear()
         self._offset += len(chunk)
         if self._download.is_complete:
             self._is_complete = True

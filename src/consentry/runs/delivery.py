@@ -42,7 +42,7 @@ _COMMIT_TIMEOUT_SECONDS = 5.0
 _CHUNK_TIMEOUT_SECONDS = 60.0
 _TOKEN_CHECK_SECONDS = 0.25
 _RENEWAL_INTERVAL_SECONDS = LEASE_SECONDS / 3
-_RENEWAL_TIMEOUT_SECONDS = 10.0  # Closes a fetch whose bytes have all left the gateway
+_RENEWAL_TIMEOUT_SECONDS = 120.0  # Closes a fetch whose bytes have all left the gateway
 
 
 def _get_receipt_key(recipient: str, fetch_id: str) -> str:
@@ -105,6 +105,8 @@ class Fetch:
         self._closed = asyncio.Event()
         self._loop = asyncio.get_running_loop()
         self._lease_granted_at = -math.inf
+        self._is_paused = False
+        self._lease_changed = asyncio.Event()
         self._lease_timer: asyncio.TimerHandle | None = None
 
     @property
@@ -122,6 +124,7 @@ class Fetch:
         """Return the next bytes of the Arrow IPC stream, or b"" after the last."""
         if self._has_relayed_all:
             return b""
+        await self._wait_while_paused()
         await self.prefetch_chunk()
         chunk, self._buffered = self._buffered, None
         assert chunk is not None
@@ -149,7 +152,20 @@ class Fetch:
         """Return the duration of the lease for a request that has arrived by `received_at`."""
         self._check_open()
         self._lease_granted_at = self._loop.time()
+        self._lease_changed.set()
         return compute_lease_seconds(received_at, self._lease_granted_at)
+
+    def set_paused(self, is_paused: bool) -> None:
+        self._is_paused = is_paused
+        self._lease_changed.set()
+
+    async def _wait_while_paused(self) -> None:
+        """A renewal may be late because it is queued behind the result, so let that queue drain."""
+        while not self.is_closed and self._lease_granted_at > -math.inf:
+            if not self._is_paused and self._loop.time() < self._lease_granted_at + LEASE_SECONDS:
+                return
+            self._lease_changed.clear()
+            await self._lease_changed.wait()
 
     async def wait_for_renewal_time(self) -> None:
         """Return early if the fetch closes, so that its client can send the receipt at once."""
@@ -186,6 +202,7 @@ class Fetch:
         """Relay no more chunks and grant no more leases. No written byte may still be unsent."""
         if not self._closed.is_set():
             self._closed.set()
+            self._lease_changed.set()
             self._buffered = None
             self._end_after_lease()
 

@@ -18,6 +18,7 @@ class RenewLease(Request[LeaseGrant], frozen=True):
     tag = "RenewLease"
     is_internal: ClassVar[bool] = True
     lease_id: str
+    is_paused: bool
 
 
 class Leases:
@@ -35,21 +36,25 @@ class Leases:
         self._fetches[lease_id] = fetch
         return LeaseGrant(lease_id, fetch.grant_lease(received_at))
 
-    async def renew_lease(self, lease_id: str) -> LeaseGrant:
-        """Return when the renewal is due. Raise `NotFoundError` as soon as the fetch has ended."""
+    async def renew_lease(self, lease_id: str, is_paused: bool) -> LeaseGrant:
+        """Return when the renewal is due. Raise `NotFoundError` as soon as the fetch has ended.
+
+        With `is_paused`, the fetch relays no chunk until the next renewal without it.
+        """
         environment = self._resources.environment
         gateway = NodeId(environment.member, int(lease_id.partition("-")[0]))
         nodes = environment.roster.get_member(environment.member).node_ids
         if gateway == environment.node or gateway not in nodes:
-            return await self._renew_local_lease(lease_id)
-        return await self._resources.transport.call(gateway, RenewLease(lease_id))
+            return await self._renew_local_lease(lease_id, is_paused)
+        return await self._resources.transport.call(gateway, RenewLease(lease_id, is_paused))
 
     async def _handle_renewal(self, peer: Peer, request: RenewLease) -> LeaseGrant:
-        return await self._renew_local_lease(request.lease_id)
+        return await self._renew_local_lease(request.lease_id, request.is_paused)
 
-    async def _renew_local_lease(self, lease_id: str) -> LeaseGrant:
+    async def _renew_local_lease(self, lease_id: str, is_paused: bool) -> LeaseGrant:
         received_at = asyncio.get_running_loop().time()
         if (fetch := self._fetches.get(lease_id)) is not None:
+            fetch.set_paused(is_paused)
             await fetch.wait_for_renewal_time()
         if fetch is None or fetch.is_closed:
             raise NotFoundError("the fetch of this lease has ended; request the result again")

@@ -7,8 +7,9 @@ import secrets
 import socket
 import ssl
 import struct
+import threading
 import time
-from contextlib import suppress
+from contextlib import closing, contextmanager, suppress
 from urllib.parse import quote, urlsplit
 
 from consentry.model.errors import ConsentryError, ErrorInfo
@@ -16,6 +17,7 @@ from consentry.model.errors import ConsentryError, ErrorInfo
 _READ_BYTES = 1 << 15
 _RECEIVE_BUFFER_BYTES = 1 << 16
 _TIMEOUT_SECONDS = 30
+_RENEWAL_DELAY_SECONDS = 0.1
 _BYTES_RECEIVED = struct.Struct("=128xQ")  # `tcpi_bytes_received` in struct tcp_info
 
 
@@ -27,6 +29,7 @@ class Downloader(http.client.HTTPConnection):
         self._context = ssl.create_default_context(cadata=profile.ca_certificate)
         self._headers = {"Authorization": f"Bearer {profile.token}"}
         self._wait_between_reads = wait_between_reads
+        self._open_connection = lambda: closing(Downloader(profile, node_index, None))
 
     def connect(self):
         with socket.socket() as tcp_socket:
@@ -47,21 +50,44 @@ class Downloader(http.client.HTTPConnection):
             response = self.getresponse()
             if response.status != http.HTTPStatus.OK:
                 raise ConsentryError.from_info(ErrorInfo(**json.load(response)["error"]))
-            body = bytearray()
-            while data := response.read1(_READ_BYTES):
-                body += data
-                entry["byte_count"] = len(body)
-                arrivals.take_sample()
-                if len(body) > byte_count_max:
-                    raise ConnectionAbortedError(f"the preview ends after {len(body)} bytes")
-                self._wait_between_reads()
-                arrivals.take_sample()
-            return body
+            with self._keep_lease(response.headers["Consentry-Lease-Id"]):
+                return self._read_body(response, entry, arrivals, byte_count_max)
+
+    def _read_body(self, response, entry, arrivals, byte_count_max):
+        body = bytearray()
+        while data := response.read1(_READ_BYTES):
+            body += data
+            entry["byte_count"] = len(body)
+            arrivals.take_sample()
+            if len(body) > byte_count_max:
+                raise ConnectionAbortedError(f"the preview ends after {len(body)} bytes")
+            self._wait_between_reads()
+            arrivals.take_sample()
+        return body
+
+    @contextmanager
+    def _keep_lease(self, lease_id):
+        def renew_lease():
+            with (
+                self._open_connection() as connection,
+                suppress(OSError, http.client.HTTPException),
+            ):
+                while not ended.wait(_RENEWAL_DELAY_SECONDS):
+                    connection.request("POST", f"/v1/leases/{lease_id}/renewal")
+                    connection.getresponse().read()
+
+        ended = threading.Event()
+        if lease_id is not None:
+            threading.Thread(target=renew_lease, daemon=True).start()
+        try:
+            yield
+        finally:
+            ended.set()
 
     def read_result_with_receipt(self, run_id, entry, byte_count_max):
         """Send the requests of `fetchOnce` in the console's `results/delivery.js`.
 
-        It neither renews nor enforces the lease, so it records every byte that arrives.
+        It does not enforce the lease, so it records every byte that arrives.
         """
         fetch_id = secrets.token_hex(16)
         query = f"?fetch_id={fetch_id}&wait_seconds=10&lease=true"

@@ -159,10 +159,13 @@ def test_console_discards_a_buffered_result(alliance, analyst, link, open_result
 def test_download_that_outlasts_its_first_lease_needs_one_delivery(
     alliance, analyst, link, profile_path
 ):
-    run = compute_result(analyst)
-    link.bytes_per_second = RESULT_BYTES / SLOW_DOWNLOAD_SECONDS
+    scale = 20  # The bytes before the first renewal then exceed the client's socket buffer.
+    run = compute_result(analyst, scale * ROW_COUNT)
+    link.bytes_per_second = scale * RESULT_BYTES / SLOW_DOWNLOAD_SECONDS
     with consentry.connect(profile_path) as client:
-        assert client.get_run(run.run_id).fetch_result(TIMEOUT_SECONDS).num_rows == ROW_COUNT
+        assert (
+            client.get_run(run.run_id).fetch_result(TIMEOUT_SECONDS).num_rows == scale * ROW_COUNT
+        )
     assert len(list_deliveries(alliance, run)) == 1
 
 

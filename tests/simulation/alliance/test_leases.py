@@ -6,7 +6,7 @@ import pytest
 
 from consentry.consent.permits.open_permits import PERMIT_GROUP
 from consentry.protocol.leases import LEASE_SECONDS, LEASE_WAIT_SECONDS
-from tests.simulation.alliance.test_coverage import get_machine, revoke_scope
+from tests.simulation.alliance.test_coverage import get_machine, open_fetch, revoke_scope
 from tests.support.simulator.alliance.clients import ProxiedConnection
 from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
 from tests.support.simulator.alliance.users import ANALYST
@@ -46,7 +46,31 @@ def test_slow_download_finishes_and_its_permits_close_without_a_receipt():
         async with start_workload(0, [REQUESTER]) as workload:
             assert await (await start_download(workload, 5.0, sends_receipt=False))
             assert workload.world.counts["lease renewals"] > 2
-            await asyncio.sleep(12)
+            await asyncio.sleep(122)
             assert not get_machine(workload, OWNERS[0]).ledger.list_open_local(PERMIT_GROUP)
+
+    run_simulation(run_scenario())
+
+
+def test_download_pauses_from_the_expiry_until_the_client_has_a_valid_lease():
+    async def read_with_late_renewal(fetch, leases):
+        lease_id = leases.create_lease(fetch, asyncio.get_running_loop().time()).lease_id
+        await asyncio.sleep(LEASE_WAIT_SECONDS)
+        read = asyncio.create_task(fetch.read_chunk())
+        for is_paused in (True, False):
+            await asyncio.sleep(2)
+            assert not read.done()
+            await leases.renew_lease(lease_id, is_paused)
+        assert await asyncio.wait_for(read, 2)
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            fetch = await open_fetch(
+                workload, await workload.run_analysis(workload.create_draft(), 0)
+            )
+            gateway = get_machine(workload, REQUESTER)
+            await gateway.process.create_task(
+                read_with_late_renewal(fetch, gateway.services.leases)
+            )
 
     run_simulation(run_scenario())

@@ -230,7 +230,7 @@ class StubNode:
         held_seconds = self.loop.time() - received_at
         return LeaseGrant(f"0-{fetch.fetch_id}", held_seconds + self.member.lease_seconds)
 
-    async def renew_lease(self, lease_id):
+    async def renew_lease(self, lease_id, is_paused):
         self.member.renewal_count += 1
         await asyncio.sleep(self.member.renewal_wait_seconds)
         if self.member.state == "refused":

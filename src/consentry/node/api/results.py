@@ -154,13 +154,14 @@ async def _open_fetch(
     is_rate_limited=False,
     decides_outcome=False,
 )
-async def renew_lease(call: Call, lease_id: LeaseId) -> LeaseGrant:
+async def renew_lease(call: Call, lease_id: LeaseId, pause: bool = False) -> LeaseGrant:
     """Renew the lease of a download, about 1 s after its previous grant.
 
     Any node of the member accepts it. It fails with `not_found` as soon as the download is stopped.
     The secret `lease_id` authorizes it, since the download may outlast its token's expiry.
+    The download pauses while its lease is expired, and while the latest renewal has `pause`.
     """
-    return await call.context.services.leases.renew_lease(lease_id)
+    return await call.context.services.leases.renew_lease(lease_id, pause)
 
 
 @router.route(

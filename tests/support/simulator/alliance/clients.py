@@ -167,12 +167,14 @@ class ProxiedConnection(ClientConnection):
 
     async def _run_renewals(self, lease_id):
         world = self._world
+
+        def renew_at_node(machine):
+            return machine.services.leases.renew_lease(lease_id, world.loop.now >= self._expires_at)
+
         while self._is_accepting:
             requested_at, grant = world.loop.now, None
             with contextlib.suppress(NotFoundError):
-                grant = await call_any_node(
-                    world, self._member, lambda node: node.services.leases.renew_lease(lease_id)
-                )
+                grant = await call_any_node(world, self._member, renew_at_node)
                 world.counts["lease renewals"] += 1
             await asyncio.sleep(self._renewal_delay_seconds)
             if grant is None:

@@ -30,10 +30,21 @@ export function enforceLease({ body, headers }, getElapsedSeconds, controller) {
   });
   let isValid = () => getElapsedSeconds() < Number(firstSeconds);
   let notifyReader = () => {};
+  let output;
+  let chunkCount = 0;
+  // Reading continues without a valid lease, since the renewal may be queued behind these bytes.
+  const unacceptedChunks = [];
+
+  function acceptChunks() {
+    if (signal.aborted || !isValid()) return false;
+    for (const chunk of unacceptedChunks.splice(0)) output.enqueue(chunk);
+    return true;
+  }
 
   async function renewLease() {
     const getAgeSeconds = startTimer();
     const response = await sendRequest(null, "POST", encodePath`leases/${leaseId}/renewal`, {
+      query: { pause: !isValid() },
       signal: AbortSignal.timeout(RENEWAL_TIMEOUT_MILLISECONDS),
     });
     const grant = await response.json();
@@ -45,13 +56,15 @@ export function enforceLease({ body, headers }, getElapsedSeconds, controller) {
   async function runRenewals() {
     await delayRenewal();
     for (let failureCount = 0; failureCount < RENEWAL_ATTEMPT_COUNT && !signal.aborted;) {
+      const earlierChunkCount = chunkCount;
       try {
         await renewLease();
         failureCount = 0;
+        acceptChunks();
         notifyReader();
       } catch (error) {
         if (error.code === "not_found") break;
-        failureCount++;
+        failureCount = chunkCount === earlierChunkCount ? failureCount + 1 : 0;
         await delayRenewal();
       }
     }
@@ -59,15 +72,22 @@ export function enforceLease({ body, headers }, getElapsedSeconds, controller) {
     notifyReader();
   }
 
-  async function waitUntilValid() {
-    while (!signal.aborted && !isValid()) await new Promise((resolve) => (notifyReader = resolve));
-    if (signal.aborted) throw createTransferError();
-  }
-
   runRenewals();
   const gate = new TransformStream({
-    transform: (chunk, output) => waitUntilValid().then(() => output.enqueue(chunk)),
-    flush: waitUntilValid,
+    start(streamController) {
+      output = streamController;
+    },
+    transform(chunk) {
+      chunkCount++;
+      unacceptedChunks.push(chunk);
+      acceptChunks();
+    },
+    async flush() {
+      while (!acceptChunks()) {
+        if (signal.aborted) throw createTransferError();
+        await new Promise((resolve) => (notifyReader = resolve));
+      }
+    },
   });
   return new Response(body.pipeThrough(gate), { headers });
 }
