@@ -5,7 +5,6 @@
   In the simulation, the requester's removal suffices. If only the escrow has removed the owner, the fetch is refused.
 - **Cause:** The gateway learns of the revocation from the owner's reply to a permit request or preview, and cannot send either to a
   member outside its roster.
-- **Fix:** None.
+- **Fix:** A waiting fetch [asks the removed owner too](../abandoned-permits.md#refusals-during-a-roster-wait).
 - **Test:** `tests/simulation/alliance/test_roster_refusals.py::test_fetch_of_a_revoked_result_is_refused_after_the_removal_of_its_owner`
-  (expected failure)
-- **Failed attempts:** No fix was attempted.
+- **Failed attempts:** None.

@@ -8,6 +8,5 @@
   escrow, through which a granted permit has to be returned.
 - **Cost:** A second preview and one permit request, only for a waiting fetch whose status has a refusal.
 - **Test:** `tests/simulation/alliance/test_roster_changes.py::test_policy_refusal_is_final_while_the_roster_of_the_escrow_lacks_the_owner`
-- **Still open:** While the gateway's own roster lacks the escrow, no refusal is recorded:
-  `tests/simulation/alliance/test_roster_refusals.py::test_fetch_under_a_stricter_policy_prevents_a_later_delivery` (expected failure).
+- **Replaced:** Each approver now [records its renewal without a permit](../abandoned-permits.md#refusals-during-a-roster-wait).
 - **Failed attempts:** None.

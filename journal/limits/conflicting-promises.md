@@ -1,12 +1,12 @@
 # Promises that yield to another one
 
 In each case, keeping the promise of release 0.4.0's manual would break a more important one, or needs a new feature. Each has a
-test that is marked as an expected failure.
+test that is marked as an expected failure, or that asserts the limit which the manual now states.
 
 | Promise | Exception | Why | Test |
 |---|---|---|---|
-| Silent peers delay the first grant by about 3 s | Nothing is granted while all of two or more peers are silent | A rolled-back member would serve revoked contracts | `test_conflicting_promises.py` |
-| Identical rows are not saved twice | Concurrent runs that take over 30 s | An endless run would block the others | The same |
+| Silent peers delay the first grant by about 3 s | Nothing is granted while all of two or more peers are silent | A rolled-back member would serve revoked contracts | `test_witnesses.py` |
+| Identical rows are not saved twice | Concurrent runs that take over 30 s | An endless run would block the others | `test_conflicting_promises.py` |
 | A node runs at most 512 analyses | Up to 1,024 for analysts with few runs | One analyst would block all colleagues | The same |
 | `rerun` repeats a run | Not at a member that was only a recipient | It would learn the SQL and parameters | `test_known_issues.py` |
 | Each row leaves its owner once | A repeated attempt | An escrow keeps no input after an attempt's permits have closed | `test_stages.py` |
@@ -17,11 +17,11 @@ test that is marked as an expected failure.
 | An owner-local join releases only matching rows | A failing key | The failure would be hidden | The same |
 | A saved step serves matching queries | A CTE with ties that both the step and the query read; a release that shared keys reduce | The result would change, or more rows would leave | The same |
 | An outcome never depends on what is saved | An owner's filter fails on a row that the step lacks | Only a fresh release reads that row | The same |
-| No covered transfer moves a byte after an acknowledgment | Between the nodes of an escrow that is cut off from the revoking member | The revocation would wait for every holder | `test_narrowed_promises.py` |
-| A run waits for an unreachable owner until it expires | The 50th attempt that fails after requesting rows, as when only a data port is unreachable | Owners could release their rows without limit | The same |
+| No covered transfer moves a byte after an acknowledgment | Between the nodes of an escrow that is cut off from the revoking member | The revocation would wait for every holder | `test_revocation_limits.py` |
+| A run waits for an unreachable owner until it expires | The 50th attempt that fails after requesting rows, as when only a data port is unreachable | Owners could release their rows without limit | `test_narrowed_promises.py` |
 | A run that exceeds its flows is refused | A column use that only a later planner finds, if the policy allows it | An upgrade would end many approved contracts | The same |
-| An acknowledged revocation reads `acknowledged` | After a restore, until every node has answered | Its reinstatement may be lost | The same |
-| A contract saves up to 32 steps | Their records exceed 4 MiB | They are written in one message | The same |
+| An acknowledged revocation reads `acknowledged` | After a restore, until every node has answered | Its reinstatement may be lost | `test_revocation_limits.py` |
+| A contract saves up to 32 steps | Their records exceed 4 MiB | They are written in one message | `test_narrowed_promises.py` |
 | The first matching template approves | A contract's own precondition, under a group or `aggregate` limit | It could count a small group | The same |
 | One of two officers may add a `reject` rule | Its `when` can fail, and a later entry has conditions | The failure would free officers from them | The same |
 | A group's size is its row count | An `ENUM` key | The planner cannot measure that statement | The same |

@@ -7,4 +7,4 @@ Without that rule, a revocation would also wait for every silent gateway that ha
 against that escrow, which has the result in clear and can send it to anyone. The guarantees therefore assume that a trusted
 escrow runs the software unchanged.
 
-Test: `tests/simulation/alliance/test_escrow_limits.py::test_revocation_waits_for_the_gateway_if_the_escrow_denies_its_release`
+Test: `tests/simulation/alliance/test_escrow_limits.py::test_gateway_relays_after_the_acknowledgment_if_the_escrow_denies_its_release`

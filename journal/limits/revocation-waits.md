@@ -10,4 +10,4 @@ acknowledgment would break P2, while P5 allows the wait. The revocation is recor
 | An escrow node that is sending join keys | The keys, which an owner decrypts before it can refuse the request |
 | After a restore, each node of the alliance, once | Anything under a forgotten permit, whose holder is unknown |
 
-The wait ends when the node or its replacement starts, or its member is removed. No promise is broken, so there is no expected failure.
+The wait ends when the node or its replacement starts, or its member is removed. A removed gateway also needs [an abandonment](../abandoned-permits.md). No promise is broken, so there is no expected failure.

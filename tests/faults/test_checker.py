@@ -115,8 +115,10 @@ def add_delivery_by_a_removed_escrow(script, unconfirmed_id):
     script.add_record("e", "delivery", 55, **attempt, details=details)
 
 
-def add_relay_by_a_removed_gateway(script, unconfirmed_id):
+def add_relay_by_a_removed_gateway(script, unconfirmed_id, abandoned_id="contract_first"):
     script.add_removal(46, 80, "a", [unconfirmed_id])
+    script.add_call("abandon", 48, bank="b", contract_ids=[abandoned_id])
+    script.add_record("b", "permit_abandonment", 48, contract_id=abandoned_id)
     script.add_fetch("first", 45, 70, last_arrival_after=55)
 
 
@@ -343,6 +345,9 @@ VIOLATIONS = {
         ),
         "delivery_by_a_removed_escrow": lambda s: add_delivery_by_a_removed_escrow(s, "other"),
         "relay_by_a_removed_gateway": lambda s: add_relay_by_a_removed_gateway(s, "other"),
+        "relay_without_abandonment": lambda s: add_relay_by_a_removed_gateway(
+            s, "contract_first", "other"
+        ),
         "join_keys_of_a_removed_escrow": lambda s: (
             s.add_join_keys(102, 115),
             s.add_removal(105, 120, "e"),
@@ -493,7 +498,9 @@ PERMITTED = {
     "delivery_that_a_removal_named": lambda s: add_delivery_by_a_removed_escrow(
         s, "contract_first"
     ),
-    "relay_that_a_removal_named": lambda s: add_relay_by_a_removed_gateway(s, "contract_first"),
+    "relay_that_an_officer_abandoned": lambda s: add_relay_by_a_removed_gateway(
+        s, "contract_first"
+    ),
     "step_copy": add_step_copy,
     "cells_of_a_new_term": lambda s: (
         s.add_revocation(80, RETENTION_SCOPE),

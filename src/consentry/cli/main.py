@@ -34,6 +34,7 @@ COMMANDS = {
     "reject": ("reviews:reject", "Reject a contract."),
     "revoke": ("revocations:revoke", "Withdraw approvals and wait for the acknowledgment."),
     "reinstate": ("revocations:reinstate", "Allow new approvals in a revoked scope."),
+    "abandon": ("revocations:abandon", "Stop waiting for a removed member's downloads."),
     "revocations": ("revocations:revocations", "List revocations and their states."),
     "holdings": ("revocations:holdings", "List what escrows store of this member's data."),
     "policy": ("policy:policy", "Show, check or apply the member's policy."),

@@ -105,6 +105,37 @@ def revocations() -> None:
 
 
 @click.command(cls=Command)
+@click.argument("attempt_ids", metavar="[ATTEMPT_ID]...", nargs=-1)
+@click.option("--reason", help="Required with ATTEMPT_ID. Recorded in the audit trail.")
+def abandon(attempt_ids: tuple[str, ...], reason: str | None) -> None:
+    """Stop waiting for the downloads of a member that was removed from the roster.
+
+    If that member is only cut off, it can finish them after a revocation is acknowledged. Without
+    ATTEMPT_ID, only lists the permits that can be abandoned.
+    """
+    if bool(attempt_ids) != bool(reason):
+        raise click.UsageError("Give both ATTEMPT_ID and --reason, or neither to list the permits.")
+    client = connect()
+    if reason:
+        permits, state = client.abandon_permits(attempt_ids, reason=reason), "abandoned"
+    else:
+        permits, state = client.list_abandonable_permits(), "open"
+    headers = ("Attempt", "State", "Contract", "Run", "Recipient", "Gateway")
+    rows = (
+        (
+            item.attempt_id[:12],
+            state,
+            item.contract_id[:12],
+            item.run_id,
+            item.recipient,
+            item.holder,
+        )
+        for item in permits
+    )
+    print_result(permits, lambda: print_table(headers, rows))
+
+
+@click.command(cls=Command)
 @limit_option
 def holdings(limit: int) -> None:
     """List the results, saved steps and retained inputs that escrows store of our data."""

@@ -78,5 +78,9 @@ def _print_roster(view: "RosterView") -> None:
                 f"Not confirmed as stopped: the {permit.kind} of run {permit.run_id} "
                 f"(contract {permit.contract_id[:8]}) at {permit.holder}"
             )
+        members = {entry.member.name for entry in view.entries}
+        recipients = filter(None, (permit.recipient for permit in view.unconfirmed_permits))
+        if any(recipient.partition("/")[0] not in members for recipient in recipients):
+            print_line("Revocations wait for these deliveries. See `consentry abandon --help`.")
 
     print_result(view, print_text)

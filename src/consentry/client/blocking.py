@@ -105,6 +105,8 @@ class Client(BlockingWrapper):
     reject = wrap_coroutine(AsyncClient.reject)
     revoke = wrap_coroutine(AsyncClient.revoke)
     reinstate = wrap_coroutine(AsyncClient.reinstate)
+    list_abandonable_permits = wrap_coroutine(AsyncClient.list_abandonable_permits)
+    abandon_permits = wrap_coroutine(AsyncClient.abandon_permits)
     get_revocation = wrap_coroutine(AsyncClient.get_revocation)
     preview_revocation = wrap_coroutine(AsyncClient.preview_revocation)
     list_revocations = wrap_coroutine(AsyncClient.list_revocations)

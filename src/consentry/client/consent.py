@@ -1,7 +1,7 @@
 """What officers do: review contracts, revoke and reinstate, and set the policy."""
 
 import secrets
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any, TypedDict, Unpack
 
 from consentry.client.documents import Document, check_policy_base, encode_policy
@@ -15,6 +15,7 @@ from consentry.model.errors import (
     RevocationPendingError,
     UnavailableError,
 )
+from consentry.model.membership import AbandonRequest, UnconfirmedPermit
 from consentry.model.text import convert_to_text
 from consentry.wire.api import (
     ApproveRequest,
@@ -187,6 +188,23 @@ class ConsentMethods(ClientBase):
 
     async def list_revocations(self) -> list[RevocationStatus]:
         return await self._session.request("GET", "/v1/revocations", list[RevocationStatus])
+
+    async def list_abandonable_permits(self) -> list[UnconfirmedPermit]:
+        """Return the open permits of deliveries to members that were removed from the roster."""
+        path = "/v1/abandonable-permits"
+        return await self._session.request("GET", path, list[UnconfirmedPermit])
+
+    async def abandon_permits(
+        self, attempt_ids: str | Iterable[str], *, reason: str
+    ) -> list[UnconfirmedPermit]:
+        """Let revocations stop waiting for these deliveries to removed members. Each is audited.
+
+        A member that is only cut off can then finish them after the acknowledgment.
+        """
+        ids = (attempt_ids,) if isinstance(attempt_ids, str) else tuple(attempt_ids)
+        return await self._session.request(
+            "POST", "/v1/abandonments", list[UnconfirmedPermit], body=AbandonRequest(ids, reason)
+        )
 
     async def list_holdings(self, limit: int | None = None) -> Listing[Holding]:
         """Return the results and saved steps that escrows store of this member's data."""

@@ -10,15 +10,16 @@ from consentry.consent.rollback.hold import Hold
 from consentry.consent.streams import StreamRouter
 from consentry.ledger.confirmed_time import ConfirmedTime
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
-from consentry.model.encoding import encode
-from consentry.model.errors import ConsentryError
+from consentry.model.encoding import decode, encode
+from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.runtime.environment import Environment
 from consentry.runtime.rate_limit import RateLimiter
 from consentry.runtime.tasks import TaskSet, gather_or_cancel
 from consentry.tables.interface import BlobStore, Tables
 from consentry.transport.hedging import call_member
-from consentry.transport.interface import Request, ResponseT, Transport
+from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Request, ResponseT, Transport
+from consentry.wire.records import ROSTER_PREFIX, RosterVersion
 from consentry.wire.signing import Signer
 from consentry.workers.interface import Engine
 
@@ -99,8 +100,36 @@ class Resources:
 
         self.tasks.start(call_node())
 
+    async def call_known_node(
+        self, node: NodeId, request: Request[ResponseT], timeout_seconds: float
+    ) -> ResponseT:
+        """Call `node`, even if its member has been removed from the roster."""
+        former = self.environment.roster.former_members.get(node.member)
+        if former is None or node not in former.node_ids:
+            return await self.transport.call(node, request, timeout_seconds)
+        return await self.transport.call_former_member(former, node.index, request, timeout_seconds)
+
+    async def call_known_member(
+        self, member: str, request: Request[ResponseT], timeout_seconds: float
+    ) -> ResponseT:
+        """Call any node of `member`, even if it has been removed from the roster."""
+        if (former := self.environment.roster.former_members.get(member)) is None:
+            return await call_member(
+                self.transport, member, request, timeout_seconds=timeout_seconds
+            )
+        # No failure detector watches the nodes of a removed member, so all are called at once.
+        calls = (self.call_known_node(node, request, timeout_seconds) for node in former.node_ids)
+        for call in asyncio.as_completed(list(map(self.tasks.start, calls))):
+            with suppress(UnavailableError):
+                return await call
+        raise UnavailableError(f"no node of the removed member {member} answers")
+
     async def poll_members(
-        self, requests: Mapping[str, Request[ResponseT]], timeout_seconds: float
+        self,
+        requests: Mapping[str, Request[ResponseT]],
+        timeout_seconds: float,
+        *,
+        includes_removed: bool = False,
     ) -> dict[str, ResponseT]:
         """Send each member its request, and return the replies of those that answer in time."""
         replies: dict[str, ResponseT] = {}
@@ -108,12 +137,23 @@ class Resources:
         async def poll_member(member: str) -> None:
             with suppress(ConsentryError, TimeoutError):
                 async with asyncio.timeout(timeout_seconds):
-                    replies[member] = await call_member(self.transport, member, requests[member])
+                    replies[member] = await self.call_known_member(
+                        member, requests[member], DEFAULT_TIMEOUT_SECONDS
+                    )
 
         await gather_or_cancel(
-            poll_member(name) for name in requests if name in self.environment.roster
+            poll_member(name)
+            for name in requests
+            if includes_removed or name in self.environment.roster
         )
         return {member: replies[member] for member in requests if member in replies}
+
+    async def read_member_names(self) -> set[str]:
+        """Return the names in a majority's latest roster, which this node's may predate."""
+        record = (await self.ledger.read_last([ROSTER_PREFIX])).get(ROSTER_PREFIX)
+        roster = self.environment.roster
+        members = roster if record is None else decode(record.value, RosterVersion).members
+        return {member.name for member in members}
 
     async def find_record(self, key: str) -> Record | None:
         """Return an immutable record from the local replica or, failing that, from a majority."""

@@ -27,6 +27,19 @@ class UnconfirmedPermit(Struct, frozen=True):
     contract_id: str
     run_id: str
     holder: str
+    attempt_id: str
+    recipient: str | None = None  # Delivery only: "<member>/<user>"
+
+
+class AbandonRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    """An officer's decision that no revocation waits for these deliveries to removed members."""
+
+    # Each is an attempt's id, or at least its first 8 digits.
+    attempt_ids: Annotated[
+        tuple[Annotated[str, Meta(pattern="^[0-9a-f]{8,64}$")], ...],
+        Meta(min_length=1, max_length=1000),
+    ]
+    reason: Annotated[str, Meta(min_length=1, max_length=1000)]
 
 
 class RosterView(Struct, frozen=True):

@@ -18,6 +18,7 @@ from consentry.wire.signing import Signed, Signer
 
 class Evidence(StrEnum):
     # The holder has reset every connection of the attempt, or does not know the attempt.
+    # A gateway reports this only once the lease of its client has ended.
     HOLDER_STOPPED = auto()
     # Every owner other than the escrow has fenced the attempt, and each of their senders stopped.
     OWNERS_STOPPED = auto()
@@ -29,11 +30,12 @@ class Evidence(StrEnum):
     ESCROW_STOPPED = auto()
     # The escrow's fence found that no release had started.
     NOTHING_RELEASED = auto()
-    # The client has reported to the gateway's member that its connection has ended.
+    # The client has reported to the gateway's member that it accepts no more bytes.
     CLIENT_CONFIRMED = auto()
-    # An administrator of the issuer has removed that member from the roster.
+    # An administrator of the issuer has removed the escrow from the roster.
     ESCROW_REMOVED = auto()
-    GATEWAY_REMOVED = auto()
+    # An officer of the issuer has accepted that a removed member may relay what it has received.
+    GATEWAY_ABANDONED = auto()
     # Like `OWNERS_STOPPED`, except for the owners that were removed from the roster.
     REMAINING_OWNERS_STOPPED = auto()
 
@@ -58,11 +60,12 @@ CLOSING_RULES: dict[str, tuple[tuple[ClosureRoute, set[Evidence]], ...]] = {
         # The gateway has no byte of the result, or has no client to relay it to.
         ("fence", {_E.ESCROW_STOPPED, _E.NOTHING_RELEASED}),
         ("receipt", {_E.ESCROW_STOPPED, _E.CLIENT_CONFIRMED}),
-        # A removed member that does not answer is assumed to be gone. The other end must confirm.
-        ("removal", {_E.ESCROW_STOPPED, _E.GATEWAY_REMOVED}),
+        # A removed escrow that does not answer is assumed to be gone. The other end must confirm.
         ("removal", {_E.ESCROW_REMOVED, _E.HOLDER_STOPPED}),
         ("removal", {_E.ESCROW_REMOVED, _E.CLIENT_CONFIRMED}),
-        ("removal", {_E.ESCROW_REMOVED, _E.GATEWAY_REMOVED}),
+        # The removal of a gateway's member is no evidence, since a partition may hide a download.
+        ("abandonment", {_E.ESCROW_STOPPED, _E.GATEWAY_ABANDONED}),
+        ("abandonment", {_E.ESCROW_REMOVED, _E.GATEWAY_ABANDONED}),
     ),
 }
 

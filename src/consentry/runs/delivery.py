@@ -27,7 +27,7 @@ from consentry.model.errors import (
 from consentry.model.identity import NodeId, User
 from consentry.protocol.leases import LEASE_SECONDS, LEASE_WAIT_SECONDS, compute_lease_seconds
 from consentry.runs.coordination import Coordinator, RunReport, create_not_recipient_error
-from consentry.runs.refusals import check_contract_end, record_refusal
+from consentry.runs.refusals import check_final_refusal, record_refusal
 from consentry.runtime.tasks import Backoff, gather_or_cancel, wait_for_first
 from consentry.transport.hedging import call_from_node, hedge, rank_from_node
 from consentry.transport.interface import Peer, Request
@@ -255,18 +255,6 @@ class Fetch:
         request = ReadDelivery(delivery.stream_key, self._chunk_index)
         return await self._request_chunk(delivery, delivery.sender, request)
 
-    async def confirm_refusal(self, approver: str) -> None:
-        """Raise `RefusedError` if `approver` refuses a permit. A granted permit stays unused."""
-        if all(item.name != self._result.escrow for item in self._resources.environment.roster):
-            return  # A granted permit could not be returned.
-        delivery = self._register_delivery()
-        try:
-            with suppress(UnavailableError):
-                await self._wait_for_commit()
-                await self._attempts.acquire_permits(delivery.held, [approver])
-        finally:
-            self._end_delivery(delivery)
-
     def _register_delivery(self) -> _Delivery:
         result = self._result
 
@@ -467,10 +455,8 @@ class Deliveries:
         try:
             await fetch.prefetch_chunk()
         except UnavailableError as error:
-            if get_wait_reason(error) == "roster" and (
-                approver := await check_contract_end(self._resources, report)
-            ):
-                await fetch.confirm_refusal(approver)
+            if get_wait_reason(error) == "roster":
+                await check_final_refusal(self._resources, report)
             raise
 
     async def wait_for_result(self, user: User, run_id: str, wait_seconds: float) -> None:

@@ -17,8 +17,13 @@ from consentry.wire.views import RunStatus
 _TIMEOUT_SECONDS = 2.0
 
 
-async def add_later_refusals(resources: Resources, reports: Sequence[RunReport]) -> list[RunStatus]:
-    """Return the status of each report, after one request to each approver of their results."""
+async def add_later_refusals(
+    resources: Resources, reports: Sequence[RunReport], *, is_final: bool = False
+) -> list[RunStatus]:
+    """Return the status of each report, after one request to each approver of their results.
+
+    With `is_final`, approvers record their refusals, and removed approvers are asked too.
+    """
     results: dict[str, dict[int, tuple[str, tuple[str, ...], str]]] = {}  # By approver and index
     refusals: dict[int, ErrorInfo] = {}
     for index, report in enumerate(reports):
@@ -31,9 +36,11 @@ async def add_later_refusals(resources: Resources, reports: Sequence[RunReport])
                 result = report.status.contract_id, report.result.origin_ids, report.result.escrow
                 results.setdefault(node.member, {})[index] = result
     requests = {
-        member: PreviewDeliveries(tuple(items.values())) for member, items in results.items()
+        member: PreviewDeliveries(tuple(items.values()), is_final)
+        for member, items in results.items()
     }
-    for member, reply in (await resources.poll_members(requests, _TIMEOUT_SECONDS)).items():
+    replies = await resources.poll_members(requests, _TIMEOUT_SECONDS, includes_removed=is_final)
+    for member, reply in replies.items():
         for position, index in enumerate(results[member]):
             refusal = _find_refusal(member, reply.get(position), reports[index].result)
             if refusal is None or refusal.reason is None:
@@ -51,24 +58,11 @@ async def add_later_refusals(resources: Resources, reports: Sequence[RunReport])
     ]
 
 
-async def check_contract_end(resources: Resources, report: RunReport) -> str | None:
-    """Raise `RefusedError` if a result has a recorded refusal, or an approver reports expiry.
-
-    Return an approver that would record a refusal if it were asked for a permit.
-    """
-    (status,) = await add_later_refusals(resources, [report])
-    if (record := resources.ledger.get_local(_get_refusal_key(status))) is not None:
-        raise ConsentryError.from_info(decode(record.value, ErrorInfo))
-    if (refusal := status.fetch_refusal) is not None and refusal.reason is RefusalReason.EXPIRED:
-        raise ConsentryError.from_info(refusal)
-    if refusal is None or (result := report.result) is None:
-        return None
-    request = PreviewDeliveries(((status.contract_id, result.origin_ids, result.escrow),))
-    requests = {node.member: request for node in result.approvers}
-    for member, reply in (await resources.poll_members(requests, _TIMEOUT_SECONDS)).items():
-        if any(preview.is_provisional for preview in reply.values()):
-            return member
-    return None
+async def check_final_refusal(resources: Resources, report: RunReport) -> None:
+    """Raise the `RefusedError` that a fetch would get, without obtaining a permit."""
+    (status,) = await add_later_refusals(resources, [report], is_final=True)
+    if status.fetch_refusal is not None:
+        raise ConsentryError.from_info(status.fetch_refusal)
 
 
 def record_refusal(resources: Resources, status: RunStatus, refusal: ErrorInfo) -> None:

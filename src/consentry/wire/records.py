@@ -84,7 +84,7 @@ ROSTER_PREFIX = "roster/"
 TARGET_SIZE_PREFIX = "target_size/"
 VOID_PREFIX = "void/"
 
-ClosureRoute = Literal["holder", "fence", "receipt", "removal"]
+ClosureRoute = Literal["holder", "fence", "receipt", "removal", "abandonment"]
 
 
 def get_sequence_key(prefix: str, number: int) -> str:

@@ -48,27 +48,8 @@ def _check_revocations(history, verdict):
                 and read["end"] < revocation.reinstatement_requested_at
             ):
                 verdict.evidence["reads of a revocation"] += 1
-                if read.get("state") != "acknowledged" and not is_pending_repetition(history, read):
+                if read.get("state") != "acknowledged":
                     verdict.violations.append(f"{revocation} was later read as {read}")
-
-
-def is_pending_repetition(history, read):
-    """Return whether `read` shows the new, unacknowledged generation of a repeated revocation."""
-    calls = [
-        call
-        for call in history.list_effective("revoke")
-        if all(call[name] == read[name] for name in ("bank", "kind", "name"))
-        and call["start"] < read["end"]
-    ]
-    finished = [call for call in calls if call["outcome"] == "ok" and call["end"] < read["start"]]
-    return (
-        read.get("state") == "recorded"
-        and all(call["generation"] < read["generation"] for call in finished)
-        and any(
-            call["outcome"] == "unknown" or call["generation"] == read["generation"]
-            for call in calls
-        )
-    )
 
 
 def _check_policies(history, verdict):

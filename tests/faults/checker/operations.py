@@ -27,6 +27,13 @@ def check_operations(history):
         verdict.evidence["roster changes"] += 1
         if (entry["bank"], entry["version"]) not in versions:
             verdict.violations.append(f"{entry['bank']} lost roster version {entry['version']}")
+    records = history.list_audit_records("permit_abandonment")
+    abandoned = {(record["bank"], record["contract_id"]) for record in records}
+    for entry in history.list_confirmed("abandon"):
+        for contract_id in entry["contract_ids"]:
+            verdict.evidence["abandoned permits"] += 1
+            if (entry["bank"], contract_id) not in abandoned:
+                verdict.violations.append(f"{entry['bank']} lost an abandonment of {contract_id}")
     for removal in history.list_confirmed("remove_member"):
         _check_removal(history, verdict, removal)
     for listing in history.list_confirmed("list_holdings"):

@@ -23,7 +23,7 @@ def check_revocation(history):
                 if revocation is None:
                     continue
                 verdict.evidence["fetches after an acknowledgment"] += 1
-                may_relay = fetch["start"] < revocation.acknowledged_at and _is_unconfirmed(
+                may_relay = fetch["start"] < revocation.acknowledged_at and _is_abandoned(
                     history, revocation, analysis.recipient, analysis.contract_id
                 )
                 if has_received_bytes(fetch) and not may_relay:
@@ -81,6 +81,16 @@ def _is_unconfirmed(history, revocation, member, contract_id):
     return any(
         entry["outcome"] == "unknown" or contract_id in entry["unconfirmed_ids"]
         for entry in _list_removals(history, revocation, member)
+    )
+
+
+def _is_abandoned(history, revocation, member, contract_id):
+    """Return whether a delivery of the contract was abandoned after a removal of `member`."""
+    return _is_unconfirmed(history, revocation, member, contract_id) and any(
+        entry["bank"] == revocation.bank
+        and entry["start"] < revocation.acknowledged_at
+        and contract_id in entry["contract_ids"]
+        for entry in history.list_effective("abandon")
     )
 
 

@@ -225,6 +225,14 @@ class Users:
         finally:
             self._add_member(bank, member)
 
+    def abandon_permits(self, bank):
+        """Abandon each open delivery to a member that `bank` has removed."""
+        officer = self.connect(bank, "officer")
+        with self.recorder.record_call("abandon", bank=bank, contract_ids=[]) as entry:
+            if permits := officer.list_abandonable_permits():
+                entry["contract_ids"] = [item.contract_id for item in permits]
+                officer.abandon_permits([item.attempt_id for item in permits], reason="Unreachable")
+
     def admit_member(self, member):
         """Add one of `new_banks` to the roster of every other bank."""
         with self.recorder.record_interval("admit_member", member=member):

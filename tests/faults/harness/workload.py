@@ -293,6 +293,7 @@ class Workload:
     def _cycle_roster(self, generator):
         bank, member = generator.sample(self._users.banks, 2)
         with self._users.remove_member(bank, member):
+            self._users.abandon_permits(bank)
             runs = [
                 proposal
                 for proposal in list(self._ready_runs)

@@ -36,6 +36,7 @@ EXEMPTIONS = {
     "renew_lease": "stores nothing",
     "end_recovery_wait": "runs without a ledger, and is never hedged",
     "sign_out": "calls what revoke_token calls, and leaves no valid token for a copy",
+    "abandon_permits": "needs a partition; see tests/simulation/alliance/test_abandonment.py",
     "end_hold": "needs a rollback; see tests/simulation/alliance/test_late_requests.py",
 }
 

@@ -8,21 +8,14 @@ from msgspec.structs import replace
 from consentry.model.errors import OverloadedError
 from consentry.runs import coordination
 from consentry.wire.contract import ReuseDraft
-from tests.simulation.alliance import test_witnesses
 from tests.simulation.alliance.test_escrow_limits import list_step_ids
 from tests.simulation.alliance.test_late_requests import get_error
 from tests.simulation.alliance.test_limits import submit_burst
 from tests.support.simulator.alliance.engine import FakeWorkspace
 from tests.support.simulator.alliance.scenarios import start_workload
 from tests.support.simulator.alliance.users import ANALYST
-from tests.support.simulator.alliance.workload import ESCROW, OWNERS, REQUESTER
+from tests.support.simulator.alliance.workload import ESCROW, REQUESTER
 from tests.support.simulator.runner import run_simulation
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rollback could go unnoticed")
-def test_member_serves_itself_after_a_cold_start_while_all_peers_are_silent():
-    silent_members = [REQUESTER, OWNERS[1], ESCROW]
-    test_witnesses.test_cold_start_needs_the_answer_of_some_member(silent_members, is_served=True)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run waits only 30 s for a step")

@@ -18,6 +18,7 @@ from tests.support.simulator.alliance.scenarios import (
 from tests.support.simulator.alliance.step_checker import check_recorded_pieces
 from tests.support.simulator.alliance.users import ANALYST
 from tests.support.simulator.alliance.workload import ESCROW, OWNERS, REQUESTER
+from tests.support.simulator.loop import Violation
 from tests.support.simulator.mutation import Edit, apply_mutation
 from tests.support.simulator.runner import run_simulation
 
@@ -93,13 +94,12 @@ def test_revocation_waits_for_the_gateway_of_a_released_result():
         run_simulation(revoke_while_gateway_relays_last_chunk(seed))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the issuer trusts the escrow")
-def test_revocation_waits_for_the_gateway_if_the_escrow_denies_its_release():
+def test_gateway_relays_after_the_acknowledgment_if_the_escrow_denies_its_release():
+    """P2 assumes that a trusted escrow runs the software unchanged."""
     edit = Edit(
         "consent.permits.releases:ReleaseLog.fence_attempts",
         "may_have_forgotten or _get_permit_set_key(attempt_id) not in absent_keys",
         "False",
     )
-    with apply_mutation([edit]):
-        for seed in range(8):
-            run_simulation(revoke_while_gateway_relays_last_chunk(seed))
+    with apply_mutation([edit]), pytest.raises(Violation, match=r"P2: result of"):
+        test_revocation_waits_for_the_gateway_of_a_released_result()

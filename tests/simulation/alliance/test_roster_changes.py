@@ -180,16 +180,15 @@ def test_fetch_from_a_removed_escrow_ends_with_the_contract(reason):
 
 
 @pytest.mark.parametrize("is_recorded", [False, True])
-@pytest.mark.parametrize("policy_fields", [{"max_result_rows": 1}, {"purposes": ()}])
-def test_fetch_from_a_removed_escrow_ends_despite_a_policy_refusal(policy_fields, is_recorded):
+def test_fetch_from_a_removed_escrow_ends_despite_a_row_limit(is_recorded):
     async def run_scenario():
         async with start_workload(0) as workload:
             analyst = await workload.run_analysis(workload.create_draft(valid_for="60s"), 0)
-            await workload.officers[OWNER].apply_policy(replace(INITIAL_POLICY, **policy_fields))
+            await workload.officers[OWNER].apply_policy(replace(INITIAL_POLICY, max_result_rows=1))
             if is_recorded:
                 assert not await analyst.fetch_result(REQUESTER)
             await remove_members(get_machine(workload, REQUESTER), ESCROW)
-            # A later policy may still withdraw a refusal that is not recorded.
+            # Only the escrow knows the row count.
             with pytest.raises(RefusedError if is_recorded else UnavailableError):
                 await open_fetch(workload, analyst)
             await asyncio.sleep(70)
@@ -198,7 +197,7 @@ def test_fetch_from_a_removed_escrow_ends_despite_a_policy_refusal(policy_fields
 
     run_simulation(run_scenario())
     if is_recorded:
-        edit = Edit("runs.refusals:check_contract_end", "_get_refusal_key(status)", '"missing"')
+        edit = Edit("runs.refusals:add_later_refusals", "_get_refusal_key(report.status)", '"none"')
     else:
         edit = Edit("consent.approval.validity:Validity._handle_request", "not is_revoked", "False")
     with apply_mutation([edit]), pytest.raises(UnavailableError):
@@ -381,8 +380,8 @@ def test_policy_refusal_is_final_while_the_roster_of_the_escrow_lacks_the_owner(
             assert exception_info.value.reason is RefusalReason.POLICY_VIOLATION
 
     run_simulation(run_scenario())
-    edit = Edit("runs.refusals:check_contract_end", "preview.is_provisional", "False")
-    with apply_mutation([edit]), pytest.raises(UnavailableError):
+    edit = Edit("consent.approval.validity:Validity._handle_request", "request.is_final", "False")
+    with apply_mutation([edit]), pytest.raises(pytest.fail.Exception, match="DID NOT RAISE"):
         run_simulation(run_scenario())
 
 

@@ -1,30 +1,35 @@
-"""Refusals that a fetch misses while its own member's roster lacks a participant."""
+"""A fetch gets a final refusal while its own member's roster lacks a participant."""
 
 import asyncio
 from dataclasses import replace
 
 import pytest
 
-from consentry.model.errors import RefusedError
+from consentry.model.errors import RefusedError, UnavailableError
 from tests.simulation.alliance.test_coverage import get_machine, open_fetch, remove_members
 from tests.simulation.alliance.test_roster_changes import OWNER, add_member
 from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
 from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, REQUESTER
 from tests.support.simulator.runner import run_simulation
 
-LACKS_REFUSAL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no permit request")
 
-
-@pytest.mark.parametrize("is_escrow_removed", [False, pytest.param(True, marks=LACKS_REFUSAL)])
-def test_fetch_under_a_stricter_policy_prevents_a_later_delivery(is_escrow_removed):
+@pytest.mark.parametrize("is_escrow_removed", [False, True])
+@pytest.mark.parametrize(
+    "policy_fields",
+    [{"purposes": ()}, {"max_result_rows": 1}],
+    ids=str,
+)
+def test_fetch_under_a_stricter_policy_prevents_a_later_delivery(is_escrow_removed, policy_fields):
     async def run_scenario():
         async with start_workload(0) as workload:
             officer, gateway = workload.officers[OWNER], get_machine(workload, REQUESTER)
             analyst = await workload.run_analysis(workload.create_draft(), 0)
             if is_escrow_removed:
                 await remove_members(gateway, ESCROW)
-            await officer.apply_policy(replace(INITIAL_POLICY, purposes=()))
-            await asyncio.gather(open_fetch(workload, analyst), return_exceptions=True)
+            await officer.apply_policy(replace(INITIAL_POLICY, **policy_fields))
+            needs_row_count = is_escrow_removed and "max_result_rows" in policy_fields
+            with pytest.raises(UnavailableError if needs_row_count else RefusedError):
+                await open_fetch(workload, analyst)
             await officer.apply_policy(INITIAL_POLICY)
             await add_member(gateway, ESCROW)
             return await analyst.fetch_result(REQUESTER)
@@ -34,11 +39,7 @@ def test_fetch_under_a_stricter_policy_prevents_a_later_delivery(is_escrow_remov
 
 @pytest.mark.parametrize(
     "members",
-    [
-        (ESCROW,),
-        pytest.param((REQUESTER,), marks=LACKS_REFUSAL),
-        pytest.param((REQUESTER, ESCROW), marks=LACKS_REFUSAL),
-    ],
+    [(ESCROW,), (REQUESTER,), (REQUESTER, ESCROW)],
     ids="+".join,
 )
 def test_fetch_of_a_revoked_result_is_refused_after_the_removal_of_its_owner(members):

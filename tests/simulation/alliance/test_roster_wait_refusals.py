@@ -14,16 +14,13 @@ from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, OW
 from tests.support.simulator.runner import run_simulation
 
 OWNER = OWNERS[0]
-RECORDS_NO_REFUSAL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="is_provisional covers only a refused renewal"
-)
 
 
 async def read_first_chunk(workload, analyst):
     (await open_fetch(workload, analyst)).close()
 
 
-@pytest.mark.parametrize("is_removed", [False, pytest.param(True, marks=RECORDS_NO_REFUSAL)])
+@pytest.mark.parametrize("is_removed", [False, True])
 def test_refusal_for_a_distrusted_escrow_is_final(is_removed):
     async def run_scenario():
         async with start_workload(0) as workload:

@@ -15,9 +15,6 @@ from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, OW
 from tests.support.simulator.runner import run_simulation
 
 OWNER, SLOW_OWNER = OWNERS
-LEAVES_OPEN_PERMIT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="confirm_refusal is granted a permit"
-)
 
 
 def get_extra_delay(source, destination, request, is_reply):
@@ -26,7 +23,7 @@ def get_extra_delay(source, destination, request, is_reply):
     return 20.0 * (isinstance(request, PreviewDeliveries) and destination.member == SLOW_OWNER)
 
 
-@pytest.mark.parametrize("delay_seconds", [1, pytest.param(3, marks=LEAVES_OPEN_PERMIT), 10])
+@pytest.mark.parametrize("delay_seconds", [1, 3, 10])
 def test_policy_restoration_during_a_roster_wait_leaves_no_open_permit(delay_seconds):
     async def run_scenario():
         async with start_workload(0) as workload:

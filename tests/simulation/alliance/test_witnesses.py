@@ -177,6 +177,9 @@ def test_cold_start_needs_the_answer_of_some_member(silent_members, is_served):
             await analyst.submit(workload.create_draft(owners=(OWNER,), escrows=(OWNER,)))
             await asyncio.sleep(30)
             assert bool(workload.world.counts["released batches"]) == is_served
+            delay_witnesses(workload, silent_members[1:])  # One answer ends the wait.
+            await asyncio.sleep(60)
+            assert workload.world.counts["released batches"]
 
     run_simulation(run_scenario())
 

@@ -54,7 +54,7 @@ def test_delivery_closes_only_on_evidence_about_both_hops():
         Evidence.HOLDER_STOPPED,
         Evidence.NOTHING_RELEASED,
         Evidence.CLIENT_CONFIRMED,
-        Evidence.GATEWAY_REMOVED,
+        Evidence.GATEWAY_ABANDONED,
     }
     for evidence in list_closing_sets("delivery"):
         assert evidence & first_hop

@@ -1,6 +1,6 @@
 """Whether this member's approvals still hold, for statuses and previews.
 
-Nothing here records a decision or authorizes a release: only a permit does.
+Nothing here authorizes a release: only a permit does.
 """
 
 import asyncio
@@ -57,6 +57,8 @@ class PreviewDeliveries(Request[dict[int, DeliveryPreview]], frozen=True):
     tag = "PreviewDeliveries"
     # The contract id, the origin ids and the escrow of each result
     results: Annotated[tuple[tuple[str, tuple[str, ...], str], ...], Meta(max_length=PAGE_SIZE_MAX)]
+    # Record each renewal, as a request for a permit would, so that every refusal is final (P4).
+    is_final: bool = False
 
 
 def find_local_decision(ledger: Ledger, contract_id: str) -> DecisionRecord | None:
@@ -149,6 +151,11 @@ class Validity:
             contract = await self._contracts.plans.add_current_uses(contract_id, contract)
         return await self.preview_renewal(contract, approval, current.policy)
 
+    async def _record_renewal(self, contract_id: str, policy_version: int) -> DecisionRecord:
+        entry = await self._contracts.get_contract(contract_id)
+        contract = await self._contracts.plans.add_current_uses(contract_id, entry.contract)
+        return await self._decisions.get_approval(entry, policy_version, contract)
+
     async def _handle_request(
         self, peer: Peer, request: PreviewDeliveries
     ) -> dict[int, DeliveryPreview]:
@@ -172,7 +179,10 @@ class Validity:
                 for contract_id, decision in lineage.items():
                     check_approved(member, decision)
                     check_unrevoked(member, decision, stored_keys)
-                    renewal = await self.apply_current_policy(contract_id, decision, current)
+                    if request.is_final:
+                        renewal = await self._record_renewal(contract_id, current.version)
+                    else:
+                        renewal = await self.apply_current_policy(contract_id, decision, current)
                     is_provisional = not renewal.is_approved
                     check_approved(member, renewal)
                     check_escrow(member, renewal, escrow)

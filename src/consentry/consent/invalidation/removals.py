@@ -12,14 +12,23 @@ from consentry.consent.permits.open_permits import (
     OpenPermit,
     OpenPermitIndex,
     decode_permit,
+    get_abandonment_prefix,
 )
 from consentry.consent.permits.releases import ReleaseLog
 from consentry.consent.resources import Resources
-from consentry.model.encoding import decode
-from consentry.model.errors import NotFoundError
-from consentry.model.membership import UnconfirmedPermit
+from consentry.ledger.intents import Write
+from consentry.ledger.interface import Record
+from consentry.ledger.requests import UNRECORDED, RequestOutcome
+from consentry.model.errors import InvalidRequestError, NotFoundError
+from consentry.model.identity import User
+from consentry.model.membership import AbandonRequest, UnconfirmedPermit
 from consentry.protocol.issuing import list_participants
-from consentry.wire.records import ROSTER_PREFIX, RosterVersion, get_sequence_key
+from consentry.wire.records import (
+    AUDIT_TOPIC,
+    ROSTER_PREFIX,
+    EventRecord,
+    get_sequence_key,
+)
 from consentry.wire.signing import Signed
 
 _TIMEOUT_SECONDS = 5.0
@@ -66,10 +75,8 @@ class Removals:
         resources, key = self._resources, get_sequence_key(ROSTER_PREFIX, roster_version)
         ledger = resources.ledger
         # A late copy of the request must leave a member alone that has been added again.
-        latest = decode(
-            (await ledger.read_last([ROSTER_PREFIX]))[ROSTER_PREFIX].value, RosterVersion
-        )
-        members = [name for name in members if all(item.name != name for item in latest.members)]
+        current_members = await resources.read_member_names()
+        members = [name for name in members if name not in current_members]
         if not members:
             return ()
         # Either a permit's append sees the roster version, or this sees that permit.
@@ -82,11 +89,52 @@ class Removals:
             await ledger.append(await closer.close_permits())
 
         await asyncio.wait([resources.tasks.start(close_and_record())], timeout=_TIMEOUT_SECONDS)
-        attempts = {permit.attempt_id: permit.attempt for permit in closer.list_unconfirmed()}
-        return tuple(
-            UnconfirmedPermit(item.kind, item.contract_id, item.run_id, str(item.holder))
-            for item in attempts.values()
+        return tuple(_describe_attempts(closer.list_unconfirmed()))
+
+    async def list_abandonable_permits(self, user: User) -> list[UnconfirmedPermit]:
+        """Return the open permits of deliveries to removed members that nobody has abandoned."""
+        user.require_role("officer", "auditor")
+        ledger, members = self._resources.ledger, await self._resources.read_member_names()
+        permits = _describe_attempts(
+            permit
+            for permit in map(decode_permit, await ledger.list_open(PERMIT_GROUP))
+            if permit.attempt.kind == "delivery" and permit.attempt.holder.member not in members
         )
+        by_prefix = {get_abandonment_prefix(permit.attempt_id): permit for permit in permits}
+        abandonments = await ledger.read_last(list(by_prefix))
+        return [permit for prefix, permit in by_prefix.items() if prefix not in abandonments]
+
+    async def abandon_permits(
+        self, user: User, request: AbandonRequest, outcome: RequestOutcome = UNRECORDED
+    ) -> list[UnconfirmedPermit]:
+        """Record the evidence that replaces the answer of each named permit's gateway."""
+        user.require_role("officer")
+
+        async def create_records() -> list[tuple[UnconfirmedPermit, Record]]:
+            permits = await self.list_abandonable_permits(user)
+            selected = dict.fromkeys(_select_permit(permits, item) for item in request.attempt_ids)
+            return [
+                (item, self._create_abandonment(user, item, request.reason)) for item in selected
+            ]
+
+        pairs = await outcome.decide_checks(create_records, list[tuple[UnconfirmedPermit, Record]])
+        records = tuple(record for _, record in pairs)
+        await outcome.authorize_write(Write(records))
+        await self._resources.ledger.append(records)
+        return [permit for permit, _ in pairs]
+
+    def _create_abandonment(self, user: User, permit: UnconfirmedPermit, reason: str) -> Record:
+        resources = self._resources
+        details = {
+            "attempt_id": permit.attempt_id,
+            "run_id": permit.run_id,
+            "holder": permit.holder,
+            "recipient": permit.recipient,
+            "reason": reason,
+        }
+        key = get_abandonment_prefix(permit.attempt_id) + resources.environment.create_id()
+        event = EventRecord("permit_abandonment", user.name, details)
+        return resources.create_record(key, event, topic=AUDIT_TOPIC, subject=permit.contract_id)
 
     async def _involves_any(self, permit: OpenPermit, members: Collection[str]) -> bool:
         """An unknown contract counts, since stopping another attempt only makes it start again."""
@@ -94,3 +142,25 @@ class Removals:
             contract = (await self._contracts.get_contract(permit.attempt.contract_id)).contract
             return any(name in members for name in list_participants(permit.attempt, contract))
         return True
+
+
+def _describe_attempts(permits: Iterable[OpenPermit]) -> list[UnconfirmedPermit]:
+    attempts = {permit.attempt_id: permit.attempt for permit in permits}
+    return [
+        UnconfirmedPermit(
+            item.kind, item.contract_id, item.run_id, str(item.holder), attempt_id, item.recipient
+        )
+        for attempt_id, item in attempts.items()
+    ]
+
+
+def _select_permit(permits: Iterable[UnconfirmedPermit], prefix: str) -> UnconfirmedPermit:
+    matches = [permit for permit in permits if permit.attempt_id.startswith(prefix)]
+    if not matches:
+        raise NotFoundError(
+            f"attempt {prefix} is not an open delivery to a removed member, or is already "
+            "abandoned; this request abandoned nothing"
+        )
+    if len(matches) > 1:
+        raise InvalidRequestError(f"{len(matches)} attempts start with {prefix}; give more digits")
+    return matches[0]

@@ -229,7 +229,25 @@ class Revocations:
             _, record = await self._read_scope(scope)
         if record is None:
             raise NotFoundError(f"{scope} has never been revoked")
-        return await self._describe(record)
+        status = await self._describe(record)
+        if status.state == "recorded" and (earlier := await self._find_acknowledgment(record)):
+            return replace(earlier, generation=status.generation)  # A reinstatement must name it.
+        return status
+
+    async def _find_acknowledgment(self, record: Record) -> RevocationStatus | None:
+        """Return the status of an acknowledged revocation that `record` only repeats."""
+        resources, value = self._resources, decode(record.value, ScopeRecord)
+        target = value.target
+        for _ in range(value.repetition_count):
+            # A reinstatement that raced with the repetition may have allowed new permits.
+            if await resources.find_decided_record(target.reinstatement_key) is not None:
+                break
+            target = ScopeGeneration(target.scope, target.generation - 1)
+            keys = [target.revocation_key, CLOSED_PREFIX + target.revocation_key]
+            if len(records := await resources.ledger.read(keys)) == len(keys):
+                status = await self._describe(records[target.revocation_key])
+                return status if status.state == "acknowledged" else None
+        return None
 
     async def list_revocations(self, user: User) -> list[RevocationStatus]:
         """Return the state of every scope that was revoked, the latest acknowledgment first.

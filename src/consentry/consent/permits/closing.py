@@ -12,7 +12,11 @@ from typing import TypeVar
 
 from consentry.consent.contracts import Contracts
 from consentry.consent.messages import ATTEMPT_COUNT_MAX, CheckReceipts, FenceAttempts, StopAttempts
-from consentry.consent.permits.open_permits import OpenPermit, OpenPermitIndex
+from consentry.consent.permits.open_permits import (
+    OpenPermit,
+    OpenPermitIndex,
+    get_abandonment_prefix,
+)
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.encoding import decode
@@ -20,10 +24,9 @@ from consentry.model.errors import ConsentryError, PermissionDeniedError, Unavai
 from consentry.model.identity import NodeId
 from consentry.protocol.closing import Closing, Evidence, find_route
 from consentry.runtime.tasks import Backoff, TaskSet, retry_while_unavailable
-from consentry.transport.hedging import call_member
 from consentry.transport.interface import Request, ResponseT
 from consentry.wire.consent import Attempt
-from consentry.wire.records import ROSTER_PREFIX, ClosureRoute, PermitClosure, RosterVersion
+from consentry.wire.records import ClosureRoute, PermitClosure
 
 KeyT = TypeVar("KeyT")
 
@@ -130,16 +133,23 @@ class PermitCloser:
                 cause = f"{senders} may still be sending" if senders else query.error
                 reason = f"{query.peer} has not {query.action} ({count} open permit(s))"
                 reasons.append(f"{reason}: {cause}" if cause else reason)
+        if entries := self._list_deliveries_to_removed():
+            members = ", ".join(sorted({entry.permit.attempt.holder.member for entry in entries}))
+            reasons.append(
+                f"the removal of {members} does not prove that its downloads have stopped; "
+                f"an officer can abandon their {len(entries)} permit(s) with `consentry abandon`"
+            )
         return tuple(sorted(reasons))
 
     def list_unconfirmed(self) -> list[OpenPermit]:
-        """Return the permits that are open, or that only a member's removal has closed."""
+        """Return the permits that are open, or that only a removal or an abandonment has closed."""
 
         def find_closure_route(entry: _Entry) -> ClosureRoute | None:
             record = self._resources.ledger.get_local(CLOSED_PREFIX + entry.permit.key)
             return entry.route or (decode(record.value, PermitClosure).route if record else None)
 
-        return [e.permit for e in self._entries if find_closure_route(e) in (None, "removal")]
+        routes = (None, "removal", "abandonment")
+        return [entry.permit for entry in self._entries if find_closure_route(entry) in routes]
 
     async def close_permits(self) -> list[Record]:
         """Return the closures that remain to be recorded, once every permit is closed."""
@@ -158,6 +168,7 @@ class PermitCloser:
             self._tasks.start(self._record_closures())
             self._tasks.start(self._find_closures())
             self._tasks.start(self._find_removals())
+            self._tasks.start(self._find_abandonments())
             self._tasks.start(self._log_waits())
             await self._all_closed.wait()
         finally:
@@ -213,13 +224,30 @@ class PermitCloser:
         entries = list(self._open_entries)
         for entry in entries:
             attempt, closing = entry.permit.attempt, entry.closing
-            if attempt.kind == "delivery":
-                if member == attempt.holder.member:
-                    closing.evidence.add(Evidence.GATEWAY_REMOVED)
-                if member == attempt.escrow and not closing.has_stopped(member):
-                    self._receipt_queries[attempt.holder.member].entries.append(entry)
+            is_sender = (attempt.kind, attempt.escrow) == ("delivery", member)
+            if is_sender and not closing.has_stopped(member):
+                self._receipt_queries[attempt.holder.member].entries.append(entry)
             closing.add_removal(member)
         self._apply_rules(entries)
+
+    def _list_deliveries_to_removed(self) -> list[_Entry]:
+        roster = self._resources.environment.roster
+        if all(member in roster for member in self._receipt_queries):
+            return []
+        deliveries = self._list_open("delivery")
+        return [entry for entry in deliveries if entry.permit.attempt.holder.member not in roster]
+
+    async def _find_abandonments(self) -> None:
+        ledger = self._resources.ledger
+        while self._receipt_queries:
+            await asyncio.sleep(self._retry_seconds_max / 10)
+            for entry in self._list_deliveries_to_removed():
+                record = ledger.get_last_local(get_abandonment_prefix(entry.permit.attempt_id))
+                if record is not None and not _has_client_ended(entry.closing):
+                    with suppress(UnavailableError):
+                        await ledger.append([record])  # No closure may outlast its audit record.
+                        self._add_evidence([entry], Evidence.GATEWAY_ABANDONED)
+                        self._apply_rules([entry])
 
     async def _record_closures(self) -> None:
         """Record closures meanwhile, so that one permit that stays open keeps no other open."""
@@ -288,7 +316,7 @@ class PermitCloser:
         request = StopAttempts(
             tuple(entry.permit.attempt_id for entry in entries), boot_ids=tuple(boot_ids)
         )
-        if not await self._call_node(holder, request):
+        if not await self._resources.call_known_node(holder, request, _CALL_TIMEOUT_SECONDS):
             self._add_evidence(entries, Evidence.HOLDER_STOPPED)
 
     def _fence_deliveries(self) -> None:
@@ -356,35 +384,14 @@ class PermitCloser:
         answers = await self._call_member(query.peer, CheckReceipts(fetches))
         self._add_evidence(compress(entries, answers), Evidence.CLIENT_CONFIRMED)
 
-    async def _call_node(self, node: NodeId, request: Request[ResponseT]) -> ResponseT:
-        transport = self._resources.transport
-        former = self._resources.environment.roster.former_members.get(node.member)
-        if former is None or node not in former.node_ids:
-            return await transport.call(node, request, _CALL_TIMEOUT_SECONDS)
-        return await transport.call_former_member(
-            former, node.index, request, _CALL_TIMEOUT_SECONDS
-        )
-
     async def _call_member(self, member: str, request: Request[ResponseT]) -> ResponseT:
-        resources = self._resources
-        if (former := resources.environment.roster.former_members.get(member)) is None:
-            return await call_member(
-                resources.transport, member, request, timeout_seconds=_CALL_TIMEOUT_SECONDS
-            )
-        # No failure detector watches the nodes of a removed member, so all are called at once.
-        calls = [self._tasks.start(self._call_node(node, request)) for node in former.node_ids]
-        for call in asyncio.as_completed(calls):
-            with suppress(UnavailableError):
-                return await call
-        raise UnavailableError(f"no node of the removed member {member} answers")
+        return await self._resources.call_known_member(member, request, _CALL_TIMEOUT_SECONDS)
 
     async def _is_removed(self, member: str) -> bool:
-        """Confirm with a majority, since this node's roster may predate the member."""
-        if member in self._resources.environment.roster:
-            return False
-        record = (await self._resources.ledger.read_last([ROSTER_PREFIX])).get(ROSTER_PREFIX)
-        return record is not None and all(
-            item.name != member for item in decode(record.value, RosterVersion).members
+        resources = self._resources
+        return (
+            member not in resources.environment.roster
+            and member not in await resources.read_member_names()
         )
 
 
@@ -402,4 +409,4 @@ def _has_holder_stopped(closing: Closing) -> bool:
 
 
 def _has_client_ended(closing: Closing) -> bool:
-    return not closing.evidence.isdisjoint({Evidence.CLIENT_CONFIRMED, Evidence.GATEWAY_REMOVED})
+    return not closing.evidence.isdisjoint({Evidence.CLIENT_CONFIRMED, Evidence.GATEWAY_ABANDONED})

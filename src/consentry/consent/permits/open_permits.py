@@ -19,6 +19,10 @@ def get_permit_key(attempt_id: str, variant: str) -> str:
     return f"{_PERMIT_PREFIX}{attempt_id}/{variant}"
 
 
+def get_abandonment_prefix(attempt_id: str) -> str:
+    return f"event/abandonment/{attempt_id}/"
+
+
 @dataclass(frozen=True, slots=True)
 class OpenPermit:
     key: str

@@ -1,6 +1,7 @@
 """Routes for revoking and reinstating scopes, and for what escrows still hold."""
 
 from consentry.model.errors import ConflictError
+from consentry.model.membership import AbandonRequest, UnconfirmedPermit
 from consentry.node.api.contract_ids import resolve_contract_id
 from consentry.node.api.legacy_requests import find_revoked_generation
 from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
@@ -66,6 +67,21 @@ async def reinstate_scope(call: Call, body: ReinstateRequest) -> RevocationStatu
         call.user, Scope(body.kind, body.name), body.generation, call.outcome
     )
     return await _announce_change(call, status)
+
+
+@router.route("GET", "/v1/abandonable-permits")
+async def list_abandonable_permits(call: Call) -> list[UnconfirmedPermit]:
+    """List the open permits of deliveries to members that were removed from the roster."""
+    return await call.context.services.removals.list_abandonable_permits(call.user)
+
+
+@router.route("POST", "/v1/abandonments")
+async def abandon_permits(call: Call, body: AbandonRequest) -> list[UnconfirmedPermit]:
+    """Stop waiting for the named deliveries to removed members. Each is audited.
+
+    Their recipients may still receive the results after a revocation is acknowledged.
+    """
+    return await call.context.services.removals.abandon_permits(call.user, body, call.outcome)
 
 
 async def _create_scope(call: Call, kind: ScopeKind, name: str) -> Scope:

@@ -21,11 +21,14 @@ class PolicyTerms:
     trusted_escrows: tuple[str, ...]
     max_result_rows: int | None = None
     retaining_escrows: tuple[str, ...] = ()  # They may retain all tables, for `RETAINED_PURPOSE`
+    postconditions: tuple[str, ...] = ()
 
 
 @cache
 def create_policy(terms):
     conditions = {"max_result_rows": terms.max_result_rows} if terms.max_result_rows else {}
+    if terms.postconditions:
+        conditions["post"] = list(terms.postconditions)
     when = " || ".join(f'contract.purpose == "{name}"' for name in terms.purposes) or "false"
     rule = {"name": RULE_NAME, "when": when, "action": "approve", "conditions": conditions}
     rule["allow_join_keys"] = True

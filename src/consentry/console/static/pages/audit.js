@@ -29,6 +29,7 @@ const KINDS = [
   "endorsement",
   "void_endorsement",
   "permit",
+  "permit_abandonment",
   "revocation",
   "revocation_acknowledgment",
   "reinstatement",

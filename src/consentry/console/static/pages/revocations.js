@@ -1,3 +1,4 @@
+import { createAbandonmentSection } from "../components/abandonment.js";
 import { openFormDialog } from "../components/forms.js";
 import { createEmptyState, createSpinner } from "../components/notices.js";
 import { createRevocationCard } from "../components/revocation-form.js";
@@ -81,13 +82,19 @@ export async function renderPage({ query, signal }) {
     card.clearOutcome();
     refreshList();
   }
-  const [card, list] = await Promise.all([
+  const [card, list, downloads] = await Promise.all([
     createRevocationCard(query, signal, refreshList),
     createLiveView({
       load: () => callApi("GET", "revocations", { signal }),
       render: (statuses) => createRevocationTable(statuses, refreshAll),
       getDelaySeconds: (statuses) =>
         statuses.some((status) => status.state === "recorded") ? 1 : 15,
+      signal,
+    }),
+    createLiveView({
+      load: () => callApi("GET", "abandonable-permits", { signal }),
+      render: (permits) => createAbandonmentSection(permits, () => downloads.refresh()),
+      getDelaySeconds: () => 15,
       signal,
     }),
   ]);
@@ -99,5 +106,6 @@ export async function renderPage({ query, signal }) {
     card,
     h2("Recent revocations"),
     list,
+    downloads,
   ];
 }
