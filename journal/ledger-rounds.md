@@ -51,7 +51,9 @@ a replica drops a vote only in the step that stores the record. So every query h
 runs a classic round without a value of its own, and writes the result back. Readers thus pay only while a record is in transit. This
 covers only keys under `decision/`: for a revocation or a policy, the many readers would compete with the proposer. The ledger's
 simulator now requires every read, `read_last` and listing to find each decided key, and detects the mutation `query_ignores_votes`.
-The round was expected to save a tenth of the CPU time. With 16 analyses at a time, all three runs used 2 to 8% more, which is unexplained.
+In the table, its three concurrent runs cost 2 to 8% more, so it was measured again at `44b50b1`, against a copy with the append
+restored, in changing order. One at a time took 251, 235 and 217 ms against 266, 277 and 250. With 16 at a time, six passes took 241 to
+271 ms (mean 262) against 254 to 321 (mean 285).
 
 **The filter** was [once removed](removed-mechanisms.md), before the index got its copy and its checks. It is loaded from both copies, 256
 keys at each lookup that reaches SQLite, and excludes nothing until it is complete, or ever if they differ. A full one is loaded again
