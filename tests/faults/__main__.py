@@ -16,6 +16,7 @@ from tests.faults.harness.fault_run import (
 )
 from tests.faults.harness.recorder import Recorder, read_history
 from tests.faults.harness.testbed import Testbed
+from tests.support.namespaces import enter_mount_namespace
 
 BANK_COUNT_MIN = 5
 
@@ -84,4 +85,5 @@ def main():
 
 
 if __name__ == "__main__":
+    enter_mount_namespace()
     sys.exit(main())

@@ -9,6 +9,9 @@ from tests.faults.harness.recorder import Recorder
 from tests.faults.harness.testbed import Testbed
 from tests.faults.harness.users import Users
 from tests.faults.scenarios import SlowDownload, assert_no_violation
+from tests.support.namespaces import enter_mount_namespace
+
+enter_mount_namespace()  # At collection, before any test has started a thread
 
 
 @pytest.fixture(scope="module")

@@ -23,6 +23,7 @@ from consentry.devtools.preparation import AllianceOptions, prepare_alliance
 from consentry.devtools.processes import send_signal, wait_until
 from consentry.node.roster_store import read_bootstrap_roster, write_bootstrap_roster
 from tests.faults.harness.relay import ADVERTISED_HOST, LISTEN_HOST, Rule, run_relay
+from tests.support.namespaces import enter_mount_namespace
 
 NODES_PER_BANK = 5
 RECOVERY_TIMEOUT_SECONDS = 120
@@ -86,7 +87,7 @@ class Testbed:
         directory = self.get_directory(node)
         files = {path: path.read_bytes() for path in directory.iterdir()}
         command = ["mount", "-t", "tmpfs", "-o", f"size={_TMPFS_SIZE},mode=700", "tmpfs", directory]
-        if not shutil.which("mount") or subprocess.run(command, capture_output=True).returncode:
+        if not enter_mount_namespace() or subprocess.run(command, capture_output=True).returncode:
             return False
         self._cleanup.callback(self._unmount_tmpfs, directory)
         for path, content in files.items():
