@@ -102,6 +102,12 @@ def test_unambiguous_spelling_is_converted(values, expected_type, expected_value
     assert convert(create_column(*values))["v"] == (expected_type, expected_values)
 
 
+@pytest.mark.parametrize("value", ["2026-01-13 3:04 PM", "2026-01-13 15:04:00 +0000"])
+def test_year_first_time_loads_beside_a_date_format(value):
+    actual = convert(f"day,v\n01/02/2026,{value}\n".encode(), date_format="%d/%m/%Y")
+    assert actual["v"][1][0].startswith("2026-01-13 15:04:00")
+
+
 def test_codes_that_resemble_amounts_or_times_stay_text():
     values = [
         *("PEN123", "INV 2026", "1234 AB", "12A", "E11.65", "v1.10", "1.2.10", "20-11-45"),

@@ -295,6 +295,7 @@ class TextColumn:
         valid_forms = DATE_FORMS
         if self.options.date_format is not None:
             valid_forms = frozenset({Form.DATE_FORMAT, Form.YEAR_FIRST, Form.ZONED})
+            valid_forms |= {Form.SPACED_OFFSET, Form.YEAR_FIRST_TWELVE_HOUR}
         if forms and forms <= NUMBER_FORMS and self.options.date_format is None:
             self._reject_forms(
                 forms,
