@@ -20,6 +20,7 @@ from string import Formatter
 from urllib.parse import urlsplit
 
 import click
+import pyarrow
 import yaml
 from playwright.sync_api import Browser, Error, sync_playwright
 
@@ -282,6 +283,7 @@ def create_alliance(directory: Path, counts: tuple[int, int, int]) -> LocalAllia
         for bank in alliance.banks[1:]:
             policy = DEFAULT_POLICY | {"rules": [_APPROVE_ALL_RULE]}
             alliance.connect(bank, "officer").apply_policy(policy)
+        alliance.connect(MEMBER, "admin").load_table("unreleased", pyarrow.table({"id": [1]}))
         placeholders = Placeholders(alliance)
         examples = sorted(path.stem for path in EXAMPLES_DIRECTORY.glob("*.yaml"))
         pending_id = placeholders.get_pending()
