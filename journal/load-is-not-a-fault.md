@@ -38,3 +38,28 @@ Each row is one run, and all results were checked. The background load adds up t
 | Before | 221 | 34.8; 48.0 s | 117 | 89 for 80 runs | 1,407 | 12,692 | 43,702 |
 | Busy nodes, lasting silences, the budget and fewer pings | 175 | 26.0; 37.3 s | 86 | 80 for 80 | 1,225 | 7,134 | 30,743 |
 | Also pushed progress and the slower watchdog | 160 | 24.3; 34.4 s | 86 | 81 for 81 | 1,222 | 6,767 | 2,204 |
+
+Three alternated runs followed. Their later version also has the run queue, one probe less, and unrelated changes to scans and the ledger.
+
+| Version | CPU seconds | Slowest analysis | Final jobs per run |
+|---|--:|--:|--:|
+| Before | 259, 245, 262 | 56, 52, 56 s | 1.13, 1.15, 1.14 |
+| After | 147, 173, 156 | 32, 38, 34 s | 1.00, 1.00, 1.00 |
+
+The slowest small analysis, at one a second on 5 banks, with a lasting fault on `bank_01/0`. One run each, of 15 analyses before and 9 after.
+Without a fault it took 0.5 s.
+
+| | `paused` | `slow` | `hung_worker` | `dropped_data_port` | `cut_off` | `half_connected` |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 0.6 s | 0.9 s | 1.1 s | 1.0 s | 0.9 s | 1.1 s |
+| After | 0.5 s | 0.6 s | 0.5 s | 0.8 s | 0.5 s | 2.1 s |
+
+`half_connected` varies: eight runs before took 1.0 to 2.0 s, and four after 0.6 to 2.1 s.
+
+## Not solved
+
+- If an escrow node loses its data path, each driver's first run there takes 3.1 s. It took over 15 s, since many stalled paths counted as
+  load. They now do so only while some path delivers.
+- Faults at one gateway after another, a few seconds apart, cost up to 5 s each, probably because timeouts triple with each recent silence.
+- A run that waits at its owners still holds its permits and streams, which cost heartbeats and sweeps.
+- The supervisor still checks each job and stream every 50 ms.
