@@ -35,7 +35,8 @@ Six mutations were run against the seeded slice in the test suite.
 | The escrow allows a key check under a group size | Survived | Equivalent here: the planner declares no check under a guard |
 
 The first version compared 898 of 900 queries (seeds 1000 to 1899, at `edd84874`) without a difference, in 769 s on four cores. Each
-of the 57 allowed pairs was used by at least 34 runs.
+of the 57 allowed pairs was used by at least 34 runs. The final version compared 598 of 600 (from seed 2000, at `7811444c`) and 498 of
+500 (from seed 3000, at `6e4344e3`), also without a difference. Of the other six queries, five had known refusals and one no defined result.
 
 ## Wrong guesses
 
