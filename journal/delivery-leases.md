@@ -54,6 +54,9 @@ other load, with a load average of about 20 on 32 cores. Times are medians in ms
 A first comparison with 0.5.0, in three consecutive pairs of runs, was worse: 11.1 to 12.8 ms against 12.8 to 20.7 ms for the small result, and
 1.8 to 2.2 s against 2.1 to 2.6 s for the large one. It included other commits, and the load changed between its runs.
 
+With the pause described below, and other later commits, the four medians were 13.2, 2,798, 20.8 and 25.2 ms, against 14.1, 2,923, 25.3 and
+23.7 ms before leases. The load average was about 110, and the slowest revocations took 100 and 216 ms, against 46 and 33 ms.
+
 The first revocation after a restore now takes until 3.2 s after the nodes' start.
 
 ## What failed
@@ -61,6 +64,7 @@ The first revocation after a restore now takes until 3.2 s after the nodes' star
 The first version stopped reading while the lease was expired. If all connections share one queue, as in an SSH tunnel, the renewal then
 waited behind the unread bytes: with a 2 MB buffer at 2 Mbit/s, a 4 MB result did not arrive in 100 s, against 16 s in 0.5.0. The client now keeps
 reading, and the gateway pauses until the client reports a valid lease. Resuming at each grant would refill the queue before a timely answer.
+That download now takes 17 s. The pause first had no timeout, and a random schedule found that a dead client's permits then stayed open.
 
 The wait after a start hid four existing mutations of the hold, and a new one: their scenarios ended before the mutated code could acknowledge.
 The scenarios now outlast the wait.

@@ -42,7 +42,7 @@ _COMMIT_TIMEOUT_SECONDS = 5.0
 _CHUNK_TIMEOUT_SECONDS = 60.0
 _TOKEN_CHECK_SECONDS = 0.25
 _RENEWAL_INTERVAL_SECONDS = LEASE_SECONDS / 3
-_RENEWAL_TIMEOUT_SECONDS = 120.0  # Closes a fetch whose bytes have all left the gateway
+_RENEWAL_TIMEOUT_SECONDS = 120.0  # Closes a fetch that is paused, or has sent every byte
 
 
 def _get_receipt_key(recipient: str, fetch_id: str) -> str:
@@ -165,7 +165,11 @@ class Fetch:
             if not self._is_paused and self._loop.time() < self._lease_granted_at + LEASE_SECONDS:
                 return
             self._lease_changed.clear()
-            await self._lease_changed.wait()
+            try:
+                async with asyncio.timeout(_RENEWAL_TIMEOUT_SECONDS):
+                    await self._lease_changed.wait()
+            except TimeoutError:
+                self.abort()  # An idle connection does not reveal that its client has died.
 
     async def wait_for_renewal_time(self) -> None:
         """Return early if the fetch closes, so that its client can send the receipt at once."""

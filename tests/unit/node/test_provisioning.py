@@ -73,6 +73,7 @@ def test_invalid_member_is_refused(name, endpoints, expected_message):
         ("format_version = 1", "format_version = 2", "format_version is 2"),
         ("index = 0", "index = 3", "index=3"),
         ("index = 0", "index = ", "line 3"),
+        ("[listen]", 'trusted_proxies = ["ingress"]\n[listen]', "trusted_proxies.*'ingress'"),
         ('"10.0.0.1:7400"', '"10.0.0.1"', "expected host:port"),
         ("[listen]", "[limits]\nmemory_byte = 1\n[listen]", "did you mean 'memory_bytes'"),
         ("[listen]", "[limits]\njob_count = 0\n[listen]", "limits.job_count"),
@@ -84,6 +85,14 @@ def test_invalid_configuration_names_the_cause(member, old, new, expected_messag
     path.write_text(path.read_text().replace(old, new))
     with pytest.raises(InvalidRequestError, match=expected_message):
         load_config(path.parent)
+
+
+def test_trusted_proxies_are_addresses_or_networks(member):
+    path = member.get_node_directory(0) / "node.toml"
+    path.write_text(f'trusted_proxies = ["10.0.1.0/28", "fd00::5"]\n{path.read_text()}')
+    addresses = ["10.0.1.15", "10.0.1.16", "fd00::5", "fd00::6"]
+    trusted_addresses = filter(load_config(path.parent).is_trusted_proxy, addresses)
+    assert list(trusted_addresses) == ["10.0.1.15", "fd00::5"]
 
 
 def test_empty_directory_is_not_a_new_node(tmp_path):

@@ -84,7 +84,7 @@ MUTATIONS = {
         permit_closed_by_timeout=[
             Edit(
                 f"{_CLOSER}._stop_holder",
-                "await self._call_node(holder, request)",
+                "await self._resources.call_known_node(holder, request, _CALL_TIMEOUT_SECONDS)",
                 "await asyncio.sleep(0.1)",
             )
         ],
