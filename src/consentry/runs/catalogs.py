@@ -14,6 +14,7 @@ from consentry.runs.routing import Router
 from consentry.wire.storage import Catalog, PublishedTable
 
 _STALE_CATALOG_DELAY_SECONDS = 1.0
+_LISTING_TIMEOUT_SECONDS = 5.0
 
 
 class Catalogs:
@@ -76,6 +77,13 @@ class Catalogs:
         requests = {member: self._start_request(member, oldest_time) for member in members}
         await asyncio.wait(requests.values())
         return self._get_known_catalogs(requests)
+
+    async def fetch_catalogs(self, members: Iterable[str]) -> list[Catalog]:
+        """Return the catalogs of the members that answer a new request, and no stored copy."""
+        now = asyncio.get_running_loop().time()
+        requests = [self._start_request(member, now) for member in dict.fromkeys(members)]
+        await asyncio.wait(requests, timeout=_LISTING_TIMEOUT_SECONDS)
+        return [task.result() for task in requests if _has_reply(task)]
 
     def _get_known_catalogs(self, requests: dict[str, asyncio.Task[Catalog]]) -> dict[str, Catalog]:
         # A reply that was invalidated meanwhile is still recent enough for those that awaited it.

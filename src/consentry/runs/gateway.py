@@ -59,8 +59,7 @@ class Gateway:
     async def list_catalogs(self, members: Sequence[str] | None = None) -> list[Catalog]:
         roster = self._resources.environment.roster
         selected = map(roster.get_member, members) if members else roster
-        catalogs = await self._catalogs.get_catalogs([member.name for member in selected])
-        return list(catalogs.values())
+        return await self._catalogs.fetch_catalogs(member.name for member in selected)
 
     async def explain(self, user: User, draft: ContractDraft) -> Explanation:
         user.require_role("analyst", "officer")

@@ -18,8 +18,11 @@ def test_catalog_lists_a_member_only_while_it_is_revoked(alliance, analyst, kind
     officer.reinstate(**{kind: "bank_03"})
 
 
-def test_catalog_list_names_the_members_that_did_not_answer(create_module_alliance):
+@pytest.mark.parametrize("is_cached", [False, True])
+def test_catalog_list_names_the_members_that_did_not_answer(create_module_alliance, is_cached):
     alliance = create_module_alliance(bank_count=2, nodes_per_bank=1, synthetic_row_count=0)
+    if is_cached:
+        assert alliance.connect("bank_01").list_catalogs().unavailable_members == ()
     alliance.kill_node("bank_02", 0)
     for members in ((), ("bank_02",)):
         catalogs = alliance.connect("bank_01").list_catalogs(members)

@@ -69,8 +69,10 @@ def list_waiver_records(alliance, run):
         "SELECT DISTINCT list([id, balance]) OVER (PARTITION BY id % 2) FROM bank_02.accounts",
         "SELECT value, (SELECT count(*) FROM bank_02.accounts) "
         "FROM (SELECT unnest(range(65536)) AS value) JOIN bank_02.accounts ON balance = value",
+        "SELECT id, avg(balance) FROM (SELECT a.* FROM bank_02.accounts a, bank_02.accounts b "
+        "UNION ALL SELECT a.* FROM bank_02.accounts b, bank_02.accounts a) GROUP BY id",
     ],
-    ids=["weighted_sum", "maximum", "collected_rows", "window_list", "constant_rows"],
+    ids=["weighted_sum", "maximum", "collected_rows", "window_list", "constant_rows", "union"],
 )
 @pytest.mark.parametrize("is_table_limit", [True, False], ids=["table_limit", "officer_condition"])
 def test_plain_approval_releases_nothing(
@@ -214,6 +216,14 @@ def test_each_of_two_officers_waives_the_current_limit(alliance, analyst, office
     assert (info.state, info.decided_by) == ("pending", ("officer_2",))
     assert officer.approve(run.contract_id, waive_group_size=True).state == "approved"
     assert fetch_rows(run) == WEIGHTED_ROWS
+
+
+def test_size_of_a_first_officer_binds_a_later_rule(analyst, officer, apply_policy):
+    apply_policy("bank_02", rules=[], required_officers=2)
+    run = submit_for_review(analyst, officer, "SELECT DISTINCT id, balance FROM bank_02.accounts")
+    assert officer.approve(run.contract_id, {"min_group_size": 5}).state == "pending"
+    apply_policy("bank_02", required_officers=2)
+    assert_refused(run, "postcondition_failed")
 
 
 def test_waiver_of_one_owner_does_not_lift_the_limit_of_another(
