@@ -12,11 +12,10 @@ from consentry.ir.plan import ColumnUsage, ContainedPlan, FormRequest, Plan
 from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import InvalidContractError, OverloadedError
 from consentry.model.version import VERSION
-from consentry.protocol.containment import add_new_uses, find_excess, find_new_uses
+from consentry.protocol.containment import find_excess, find_new_uses
 from consentry.runtime.cache import LruCache
 from consentry.runtime.priority import attribute_work
 from consentry.wire.contract import Contract
-from consentry.wire.flows import Flows
 
 _CACHE_SIZE = 512
 _PLANS_PER_REQUESTER_MAX = 4  # At once, so that one member cannot fill the planners' queue
@@ -35,7 +34,12 @@ class Plans:
         """Return the plan for a new run. Raises `InvalidContractError` if it exceeds the flows."""
         if (contained := self._cache.get(contract_id)) is None:
             plan = await self._derive_plan(contract)
-            self._check_containment(contract, add_new_uses(contract.flows, plan), plan)
+            if excess := find_excess(contract.computation, contract.flows, plan):
+                raise InvalidContractError(
+                    f"the plan that {self._resources.member} derives with Consentry {VERSION} "
+                    f"exceeds the contract's flows: {excess}. Submit a new contract; if this one "
+                    "is new, check that all members run the same version"
+                )
             names = plan.checked_parameters
             if checked := tuple(p for p in contract.parameters if p.name.lower() in names):
                 await self._resources.engine.check_parameter_values(contract.computation, checked)
@@ -51,20 +55,6 @@ class Plans:
             if violation := await self._resources.engine.find_aggregation_violation(request):
                 raise create_unsafe_form_error(contract.conditions, violation)
 
-    async def check_new_contract(self, contract_id: str, contract: Contract) -> None:
-        """Like `get_plan`, but require every use to be listed, as a first decision does."""
-        plan = (await self.get_plan(contract_id, contract)).plan
-        if find_new_uses(contract.flows, plan):
-            self._check_containment(contract, contract.flows, plan)
-
-    def _check_containment(self, contract: Contract, flows: Flows, plan: Plan) -> None:
-        if excess := find_excess(contract.computation, flows, plan):
-            raise InvalidContractError(
-                f"the plan that {self._resources.member} derives with Consentry {VERSION} "
-                f"exceeds the contract's flows: {excess}. Submit a new contract; if this one "
-                "is new, check that all members run the same version"
-            )
-
     async def add_current_uses(self, contract_id: str, contract: Contract) -> Contract:
         """Return `contract` with the uses that an earlier planner missed, or else `contract`.
 
@@ -74,9 +64,8 @@ class Plans:
         if self._resources.member not in contract.owners:
             return contract
         with suppress(InvalidContractError):
-            plan = (await self.get_plan(contract_id, contract)).plan
-            flows = add_new_uses(contract.flows, plan)
-            return contract if flows is contract.flows else replace(contract, flows=flows)
+            await self.get_plan(contract_id, contract)
+            return contract
         flows = contract.flows
         try:
             added = find_new_uses(flows, await self._derive_plan(contract))

@@ -43,7 +43,7 @@ def compute_text_hash(contract: Contract) -> str:
     """Return the hash of the statements, function, saved steps and shared join keys.
 
     Parameter values, owners and whitespace around a statement do not affect it. Up to 0.4.0, this
-    was the template hash, so policies may contain it.
+    was the template hash. In a policy, it now counts as a hash of other columns.
     """
     computation = contract.computation
     key_names = [name.lower() for name in computation.shared_join_keys]

@@ -2,14 +2,12 @@
 
 from collections.abc import Sequence
 from contextlib import suppress
-from functools import cached_property
 from typing import Any
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from consentry.contracts.hashes import (
-    compute_text_hash,
     get_function_hash,
     has_same_text,
     replace_same_text_hashes,
@@ -279,10 +277,6 @@ class _Matcher:
         self.ambiguous_names: list[str] = []  # The latest entry matches only some readings of these
         self.is_unknown = False  # It may match none, since it fails on the other reading
 
-    @cached_property
-    def _text_hash(self) -> str:
-        return compute_text_hash(self._contract)
-
     def matches_entry(self, entry: Rule | Template) -> bool:
         self.ambiguous_names, self.is_unknown = [], False
         if isinstance(entry, Rule):
@@ -305,12 +299,14 @@ class _Matcher:
         return True
 
     def _matches_template(self, template: Template) -> bool:
-        if not has_same_text(template.hash, self._text_hash):
+        current_hash = self._get_variable(_TEMPLATE_HASH)
+        if not has_same_text(template.hash, current_hash):
             return False
-        if template.hash not in (self._text_hash, self._get_variable(_TEMPLATE_HASH)):
+        if template.hash != current_hash:
             self.notes.append(
                 f"template {template.name!r} has this SQL, but another hash: a table has gained "
-                "or lost a column, or the types or order of its columns have changed"
+                "or lost a column, the types or order of its columns have changed, or the hash is "
+                "from release 0.4.0 or earlier"
             )
             return False
         parameters = {parameter.name.lower(): parameter for parameter in self._contract.parameters}
@@ -331,7 +327,6 @@ class _Matcher:
         if "template_hash" not in expression:
             return self._evaluate_expression(expression)
         current_hash = self._get_variable(_TEMPLATE_HASH)
-        expression = expression.replace(self._text_hash, current_hash)  # It matches any columns
         is_match = self._evaluate_expression(expression)
         action = entry.action if isinstance(entry, Rule) else "approve"
         if current_hash in expression or (is_match and action == "reject"):

@@ -36,16 +36,6 @@ def find_new_uses(flows: Flows, plan: Plan) -> list[ColumnUsage]:
     ]
 
 
-def add_new_uses(flows: Flows, plan: Plan) -> Flows:
-    """Return `flows` with the column uses of `plan` that an earlier planner did not list.
-
-    The SQL is the approved one, so an earlier approval holds if the policy allows these uses,
-    which each permit checks. No contract is newly approved without them.
-    """
-    added = find_new_uses(flows, plan)
-    return replace(flows, column_usage=(*flows.column_usage, *added)) if added else flows
-
-
 def find_key_flow(flows: Flows, plan: Plan, flow: KeyFlow) -> JoinKeyFlow | None:
     """Return the approved flow that covers the keys of `flow`, which is part of `plan`."""
     source, target = map(plan.get_fragment, (flow.source_fragment, flow.target_fragment))

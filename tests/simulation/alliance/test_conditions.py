@@ -180,6 +180,28 @@ def test_status_shows_a_use_that_an_earlier_release_missed(monkeypatch):
     run_simulation(run_scenario())
 
 
+def test_result_is_not_delivered_with_a_use_that_its_officer_did_not_see(monkeypatch):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            world, owner = workload.world, OWNERS[0]
+            await apply_policy(world, owner, 1)
+
+            async def submit_and_approve(analyst):
+                await analyst.submit(workload.create_draft())
+                await approve_contract(world, owner, analyst.status.contract_id, None)
+
+            with mock.patch.object(decisions, "EVALUATION_VERSION", 0):
+                analyst = await finish_run(world, submit_and_approve)
+                assert await analyst.fetch_result(REQUESTER)
+            await upgrade_members(world, monkeypatch, MEMBERS, create_plan)
+            state = await workload.officers[owner].get_state(analyst.status.contract_id)
+            assert not await analyst.fetch_result(REQUESTER)
+            assert (state, analyst.refusals[0][0]) == ("suspended", RefusalReason.POLICY_VIOLATION)
+
+    monkeypatch.setattr(planner, "create_plan", understate_uses)
+    run_simulation(run_scenario())
+
+
 def add_group_use(request):
     plan = understate_uses(request)
     usage = (replace(item, uses=("join", "group")) for item in plan.column_usage)
@@ -204,9 +226,9 @@ async def run_with_a_gained_use(monkeypatch, allowed_uses, is_decided):
 
 @pytest.mark.parametrize(
     ("allowed_uses", "is_decided", "expected_state"),
-    [(["join", "group"], True, "ready"), (["join"], True, "refused"), (["output"], False, None)],
+    [(["join", "group"], True, "refused"), (["join"], True, "refused"), (["output"], False, None)],
 )
-def test_join_column_of_an_earlier_approval_may_gain_an_allowed_use(
+def test_contract_has_no_run_with_a_gained_use(
     monkeypatch, allowed_uses, is_decided, expected_state
 ):
     monkeypatch.setattr(planner, "create_plan", understate_uses)
@@ -216,7 +238,7 @@ def test_join_column_of_an_earlier_approval_may_gain_an_allowed_use(
 
 def test_gained_use_that_no_permit_checks_is_detected(monkeypatch):
     monkeypatch.setattr(planner, "create_plan", understate_uses)
-    edit = Edit("consent.plans:Plans.add_current_uses", "flows is contract.flows", "True")
+    edit = Edit("protocol.containment:_iter_excesses", "find_new_uses(flows, plan)", "()")
     with apply_mutation([edit]):
         assert run_simulation(run_with_a_gained_use(monkeypatch, ["join"], True)) == "ready"
 

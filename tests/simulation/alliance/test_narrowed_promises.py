@@ -33,7 +33,6 @@ def test_run_waits_for_an_owner_whose_data_port_is_unreachable(monkeypatch):
     assert not status.is_finished, status.message
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the policy limits a new use")
 def test_run_is_refused_if_a_later_planner_finds_an_unlisted_column_use(monkeypatch):
     async def get_second_state():
         async with start_workload(0) as workload:

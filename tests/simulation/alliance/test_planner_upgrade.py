@@ -72,7 +72,7 @@ async def apply_limits(world, table, limits):
 
 @pytest.mark.parametrize(
     ("new_planner", "expected_message"),
-    [(create_plan, "does not allow the use output"), (refuse_sql, "no longer")],
+    [(create_plan, "which the flows do not list"), (refuse_sql, "no longer")],
 )
 @pytest.mark.parametrize("is_limited", [False, True])
 def test_stored_result_is_fetched_under_the_uses_of_the_new_planner(
@@ -94,12 +94,8 @@ def test_stored_result_is_fetched_under_the_uses_of_the_new_planner(
             assert [reason for reason, _ in first.refusals] == expected_reasons
             release_count = world.counts["released batches"]
             second = await finish_run(world, lambda item: item.start_run(first.status.contract_id))
-            if new_planner is create_plan and not is_limited:
-                assert second.status.state == "ready"
-                assert await second.fetch_result(REQUESTER)
-            else:
-                assert expected_message in second.status.message
-                assert world.counts["released batches"] == release_count
+            assert expected_message in second.status.message
+            assert world.counts["released batches"] == release_count
 
     monkeypatch.setattr(planner, "create_plan", understate_uses)
     run_simulation(run_scenario())

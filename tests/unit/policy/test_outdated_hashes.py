@@ -2,7 +2,7 @@
 
 import pytest
 
-from consentry.contracts.hashes import get_template_hash
+from consentry.contracts.hashes import compute_text_hash, get_template_hash
 from consentry.policy.document import parse_policy
 from consentry.policy.evaluation import evaluate_contract, evaluate_review
 from tests.unit.policy.test_template_columns import JOIN, KEY_SQL, create_variant
@@ -46,3 +46,11 @@ def test_rule_restricts_its_sql_under_other_columns(
 def test_conditions_of_a_rule_with_an_outdated_hash_bind_an_officer():
     policy = create_hash_policy(f"== {OLD_HASH}", "approve", ROW_LIMIT)
     assert evaluate_review(CHANGED, "bank_02", policy).conditions.max_result_rows == 5
+
+
+@pytest.mark.parametrize("action", ["reject", "review"])
+def test_text_hash_still_restricts(action):
+    policy = create_hash_policy(f"== {compute_text_hash(REVIEWED)!r}", action, {})
+    contracts = REVIEWED, CHANGED, create_variant(JOIN)
+    actions = [evaluate_contract(contract, "bank_02", policy).action for contract in contracts]
+    assert actions == [action, action, "approve"]

@@ -80,17 +80,16 @@ def test_hash_covers_the_fields_of_a_struct(item):
     assert len(set(map(get_template_hash, variants))) == 2
 
 
-def test_hashes_that_policies_store_keep_approving():
+def test_stored_hash_approves_only_if_it_covers_the_columns():
     contract = create_variant(KEY_SQL, "id")
-    for stored_hash in (
-        "45fc47683b33ccad7f3ba7cad18576ebce266bd34b9d2b85d5ccc92ad2beebc6",  # 0.4.0
-        "45fc47683b33ccad7f3ba7cad18576ebd9141070853e74143c9253beb8cec61e",  # 0.5.0
+    for stored_hash, expected_action in (
+        ("45fc47683b33ccad7f3ba7cad18576ebce266bd34b9d2b85d5ccc92ad2beebc6", "review"),  # 0.4.0
+        ("45fc47683b33ccad7f3ba7cad18576ebd9141070853e74143c9253beb8cec61e", "approve"),  # 0.5.0
     ):
-        assert list_actions(stored_hash, contract) == ["approve", "approve"]
+        assert list_actions(stored_hash, contract) == [expected_action] * 2
         assert list_actions(stored_hash, create_variant(JOIN, "id")) == ["review", "review"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hash of 0.4.0 covers no column")
 def test_added_column_goes_to_review_under_a_text_hash():
     text_hash = compute_text_hash(create_variant(KEY_SQL))
     assert list_actions(text_hash, create_variant(KEY_SQL, "id")) == ["review", "review"]

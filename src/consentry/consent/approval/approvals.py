@@ -180,8 +180,6 @@ class Approvals:
         tables = await tables_future
 
         decision = assessment.decision
-        if decision is None:
-            await self._contracts.plans.check_new_contract(entry.contract_id, entry.contract)
         if decision is None and tables:
             check_columns(self._resources.member, entry.contract, tables)
             await check_catalog_is_current(resources, entry.contract, tables)

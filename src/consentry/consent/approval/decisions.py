@@ -68,8 +68,12 @@ def is_evaluated(decision: DecisionRecord, policy_version: int) -> bool:
     return is_current and decision.policy_version >= policy_version
 
 
-def describe_missing_officers(approval: DecisionRecord, policy: Policy) -> str:
-    """Return the start of a refusal's message if `approval` has too few officers, or else ""."""
+def describe_missing_officers(
+    approval: DecisionRecord, policy: Policy, *, has_new_uses: bool
+) -> str:
+    """Return the start of a refusal's message if the officers of `approval` do not suffice."""
+    if approval.officers and has_new_uses:
+        return "the SQL may use a column in a way that its officers did not see, and "
     if 0 < len(approval.officers) < policy.required_officers:
         return f"required_officers is now {policy.required_officers}, and "
     return ""
@@ -315,7 +319,7 @@ class Decisions:
             check_approved(member, decision)
             if is_evaluated(decision, policy_version) and not is_outdated:
                 return decision
-            proposal = await self._reevaluate(entry, decision)
+            proposal = await self._reevaluate(entry, decision, has_new_uses=is_outdated)
             if is_outdated and proposal == decision:
                 return decision
             if is_optional:
@@ -393,13 +397,15 @@ class Decisions:
                 return assessment
             omitted.append(scope.name)
 
-    async def _reevaluate(self, entry: SignedContract, decision: DecisionRecord) -> DecisionRecord:
+    async def _reevaluate(
+        self, entry: SignedContract, decision: DecisionRecord, *, has_new_uses: bool = False
+    ) -> DecisionRecord:
         member = self._resources.member
         assessment = await self._assess_renewal(
             entry, decision, is_by_officer=bool(decision.officers)
         )
         note = (
-            describe_missing_officers(decision, assessment.policy)
+            describe_missing_officers(decision, assessment.policy, has_new_uses=has_new_uses)
             if assessment.proposal.is_approved
             else ""
         )

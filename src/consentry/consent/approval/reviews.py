@@ -272,7 +272,7 @@ class Reviews:
         if assessment.revoked_scope is not None:
             raise create_revoked_error(member, assessment.revoked_scope)
         check_approved(member, assessment.proposal)
-        await self._contracts.plans.check_new_contract(entry.contract_id, contract)
+        await self._contracts.plans.get_plan(entry.contract_id, contract)
         await self._check_group_size(contract, assessment, conditions, waive_group_size)
         scopes = {item.scope for item in assessment.proposal.scopes}
         return CheckResult(

@@ -102,18 +102,24 @@ class Validity:
         self._resources.transport.register(PreviewDeliveries, self._handle_request)
 
     async def preview_renewal(
-        self, contract: Contract, approval: DecisionRecord, policy: Policy
+        self,
+        contract: Contract,
+        approval: DecisionRecord,
+        policy: Policy,
+        *,
+        has_new_uses: bool = False,
     ) -> DecisionRecord:
         """Return the decision that would follow `approval` at its next use under `policy`."""
         member = self._resources.member
-        if len(approval.officers) >= policy.required_officers:
+        note = describe_missing_officers(approval, policy, has_new_uses=has_new_uses)
+        if approval.officers and not note:
             evaluation = await self._decisions.evaluate_for_officer(contract, policy)
         else:
             evaluation = await self._decisions.evaluate_rules(contract, policy)
         proposal = DecisionRecord(
             is_approved=evaluation.action == "approve",
             policy_version=approval.policy_version,
-            message=describe_missing_officers(approval, policy) + evaluation.message,
+            message=note + evaluation.message,
             reason=evaluation.reason,
             conditions=evaluation.conditions,
             escrows=evaluation.escrows,
@@ -146,10 +152,12 @@ class Validity:
         if (
             is_unexpired
             and not is_evaluated(approval, 0)
-            and any(map(current.policy.has_column_limits, tables))
+            and (approval.officers or any(map(current.policy.has_column_limits, tables)))
         ):
             contract = await self._contracts.plans.add_current_uses(contract_id, contract)
-        return await self.preview_renewal(contract, approval, current.policy)
+        return await self.preview_renewal(
+            contract, approval, current.policy, has_new_uses=contract is not entry.contract
+        )
 
     async def _record_renewal(self, contract_id: str, policy_version: int) -> DecisionRecord:
         entry = await self._contracts.get_contract(contract_id)
