@@ -28,6 +28,14 @@ def add_revoked_and_reinstated_analysis(script, scope):
     script.add_fetch("old", 130)
 
 
+def add_analysis_without_an_escrow(script, omitted_escrow, revoked_at):
+    """The approval lacks `omitted_escrow`, and the run is at the escrow e."""
+    script.add_revocation(revoked_at, {"bank": "b", "kind": "escrow", "name": omitted_escrow})
+    approval = script.add_analysis("new", 100, escrows=["e", "a"])["b"]
+    approval["details"] = {"escrows": sorted({"e", "a"} - {omitted_escrow})}
+    script.add_fetch("new", 130)
+
+
 def add_transitive_reuse(script):
     script.reusing["terms"]["is_saved"] = True
     script.add_analysis("third", 42, origin="reusing")
@@ -329,6 +337,8 @@ VIOLATIONS = {
             s.add_join_keys(102, 115),
             s.add_revocation(110, {**PURPOSE_SCOPE, "name": "fraud_0"}),
         ),
+        "run_at_an_omitted_escrow": lambda s: add_analysis_without_an_escrow(s, "e", 80),
+        "escrow_revoked_later": lambda s: add_analysis_without_an_escrow(s, "a", 110),
         "exchange": add_exchange_after_a_revocation,
         "exchange_while_another_node_is_faulty": lambda s: add_exchange_after_a_revocation(
             s, "e/2"
@@ -528,6 +538,7 @@ PERMITTED = {
         s.add_call("revoke", 110, **PURPOSE_SCOPE, outcome="unknown"),
         s.add_fetch("old", 130),
     ),
+    "approval_omits_a_revoked_escrow": lambda s: add_analysis_without_an_escrow(s, "a", 80),
     "new_contract_after_a_reinstatement": lambda s: (
         s.add_revocation(80, PURPOSE_SCOPE),
         s.add_call("reinstate", 90, **PURPOSE_SCOPE),

@@ -11,12 +11,9 @@ from consentry.consent.messages import (
     RefreshCatalog,
 )
 from consentry.consent.resources import Resources
-from consentry.consent.scopes import get_generation
 from consentry.model.identity import NodeId
 from consentry.runtime.tasks import wait_for_first
 from consentry.transport.interface import Peer, Request
-from consentry.wire.consent import MEMBER_SCOPE_KINDS, Scope
-from consentry.wire.records import get_scope_kind_prefix, get_scope_prefix
 from consentry.wire.storage import Catalog, PublishedTable
 
 
@@ -65,10 +62,9 @@ class CatalogPublisher:
 
     async def _read_catalog(self) -> Catalog:
         await self._resources.hold.wait_for_witnesses()
-        tables, current, revoked_members = await asyncio.gather(
+        tables, current = await asyncio.gather(
             self._resources.tables.list_tables(),
             self._policies.get_policy(),
-            self._list_revoked_members(),
         )
         policy = current.policy
         return Catalog(
@@ -83,19 +79,6 @@ class CatalogPublisher:
                 for table in tables.values()
             ),
             policy.trusted_escrows,
-            revoked_members,
             policy.host_for,
             self._resources.hold.get_hold_id(self._resources.member),
         )
-
-    async def _list_revoked_members(self) -> tuple[str, ...]:
-        """Return the members that a requester should not choose as a default escrow."""
-        roster, ledger = self._resources.environment.roster, self._resources.ledger
-        # Most members have never revoked another, which two lookups show for a roster of any size.
-        used = await ledger.read_last([get_scope_kind_prefix(kind) for kind in MEMBER_SCOPE_KINDS])
-        kinds = [kind for kind in MEMBER_SCOPE_KINDS if get_scope_kind_prefix(kind) in used]
-        scopes = [Scope(kind, member.name) for kind in kinds for member in roster]
-        scopes_by_prefix = {get_scope_prefix(scope): scope for scope in scopes}
-        records = await ledger.read_last(list(scopes_by_prefix))
-        states = [get_generation(scopes_by_prefix[key], record) for key, record in records.items()]
-        return tuple(sorted({state.scope.name for state, is_revoked in states if is_revoked}))

@@ -3,7 +3,7 @@
 from consentry.ledger.interface import Record
 from consentry.model.encoding import decode
 from consentry.policy.evaluation import Evaluation
-from consentry.wire.consent import Scope
+from consentry.wire.consent import MEMBER_SCOPE_KINDS, Scope
 from consentry.wire.contract import Contract
 from consentry.wire.records import ReviewRecord, ScopeGeneration, ScopeRecord
 
@@ -57,3 +57,16 @@ def get_pending_generation(
         if item.scope == scope and item.generation < current.generation:
             return item, True
     return current, is_revoked
+
+
+def is_omitted_escrow(scope: Scope, evaluation: Evaluation, review: Record | None) -> bool:
+    """Return whether a first approval leaves out the escrow that the revoked `scope` names.
+
+    It does not if `review` names the scope, since the revocation then covered the pending contract.
+    """
+    if scope.kind not in MEMBER_SCOPE_KINDS or scope.name not in evaluation.escrows:
+        return False
+    if review is None:
+        return True
+    reviewed = decode(review.value, ReviewRecord).scopes
+    return bool(reviewed) and all(item.scope != scope for item in reviewed)

@@ -215,13 +215,10 @@ class Drafter:
     ) -> tuple[str, ...]:
         requester = self._resources.member
         interested = {requester, *(name.partition("/")[0] for name in draft.recipients)}
-        approvers = catalogs.keys() & {requester, *draft.owners, *draft.approvers}
-        revoked = {name for approver in approvers for name in catalogs[approver].revoked_members}
         trusted = (
             candidate
             for candidate in candidates
-            if candidate not in revoked
-            and all(
+            if all(
                 matches_member(catalogs[owner].trusted_escrows, candidate)
                 for owner in draft.owners
                 if owner in catalogs

@@ -41,7 +41,6 @@ class Catalog(Struct, frozen=True):
     member: str
     tables: tuple[PublishedTable, ...]
     trusted_escrows: tuple[str, ...]  # "*" matches any member
-    revoked_members: tuple[str, ...]  # Revoked as an escrow or counterparty
     host_for: tuple[str, ...]
     hold_id: HoldId = HoldId()  # Of its latest hold, which a new contract must name
 

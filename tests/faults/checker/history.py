@@ -32,6 +32,7 @@ class Analysis:
     deliveries: list = field(default_factory=list)
     permits: list = field(default_factory=list)
     approved_at: dict = field(default_factory=dict)  # Bank -> time, from its audit trail
+    approved_escrows: dict = field(default_factory=dict)  # Bank -> those of its first approval
 
     @property
     def contract_id(self):
@@ -245,9 +246,26 @@ class History:
             if (
                 revocation.acknowledged_at < start
                 and first_use_at < revocation.reinstatement_requested_at
+                and not self._is_omitted_escrow(analysis, revocation)
             ):
                 return revocation
         return None
+
+    def _is_omitted_escrow(self, analysis, revocation):
+        """Return whether a later approval left out the revoked member, which had no other role."""
+        bank, member, skew = revocation.bank, revocation.name, self.clock_skew_seconds
+        is_party = member in (*analysis.approvers, analysis.recipient)
+        return (
+            (revocation.kind == "escrow" or (revocation.kind == "counterparty" and not is_party))
+            and member not in analysis.approved_escrows.get(bank, [member])
+            and analysis.approved_at[bank] + skew > revocation.requested_at
+            and not any(
+                permit["bank"] == bank
+                and permit["details"]["holder"].startswith(f"{member}/")
+                and permit["start"] + skew < revocation.reinstatement_requested_at
+                for permit in analysis.list_permits("execution")
+            )
+        )
 
     def list_removals(self):
         """Return (bank, member, start, end) while `bank` may have lacked `member` in its roster."""
@@ -300,6 +318,8 @@ class History:
             analysis = self.by_contract.get(record["contract_id"])
             if analysis is not None and record["kind"] == "approval":
                 analysis.approved_at.setdefault(record["bank"], record["start"])
+                escrows = record["details"].get("escrows", analysis.terms["escrows"])
+                analysis.approved_escrows.setdefault(record["bank"], escrows)
             elif analysis is not None:
                 getattr(analysis, list_names[record["kind"]]).append(record)
 

@@ -1,21 +1,65 @@
 import pytest
 
+from tests.support.alliances import (
+    TIMEOUT_SECONDS,
+    assert_refused,
+    create_contract,
+    list_releases,
+    wait_for_review,
+)
 
-def get_revoked_members(analyst):
-    (catalog,) = analyst.list_catalogs(["bank_02"])
-    return catalog.revoked_members
+
+@pytest.fixture(params=["counterparty", "escrow"])
+def revoke_member(alliance, request):
+    """Return a function by which bank_02 revokes a member for the duration of a test."""
+    officer, members = alliance.connect("bank_02", "officer"), []
+
+    def revoke(member):
+        members.append(member)
+        officer.revoke(**{request.param: member})
+
+    yield revoke
+    for member in members:
+        officer.reinstate(**{request.param: member})
 
 
-@pytest.mark.parametrize("kind", ["counterparty", "escrow"])
-def test_catalog_lists_a_member_only_while_it_is_revoked(alliance, analyst, kind):
-    officer = alliance.connect("bank_02", "officer")
-    assert get_revoked_members(analyst) == ()
-    for member in ("bank_03", "bank_05"):
-        officer.revoke(**{kind: member})
-    assert get_revoked_members(analyst) == ("bank_03", "bank_05")
-    officer.reinstate(**{kind: "bank_05"})
-    assert get_revoked_members(analyst) == ("bank_03",)
-    officer.reinstate(**{kind: "bank_03"})
+def test_catalog_does_not_show_a_revocation(analyst, revoke_member):
+    expected = list(analyst.list_catalogs(["bank_02"]))
+    revoke_member("bank_03")
+    assert list(analyst.list_catalogs(["bank_02"])) == expected != []
+
+
+@pytest.mark.parametrize("needs_review", [False, True])
+def test_first_approval_omits_a_revoked_default_escrow(
+    alliance, analyst, apply_policy, revoke_member, needs_review
+):
+    officer, owners = alliance.connect("bank_02", "officer"), ["bank_02", "bank_03"]
+    fields = {"rules": []} if needs_review else {}
+    apply_policy("bank_02", trusted_escrows=["bank_04", "bank_05"], **fields)
+    contract = create_contract(owners=owners, escrows=None)
+    revoked_escrow, other_escrow = analyst.explain(contract).escrows
+    revoke_member(revoked_escrow)
+    assert analyst.explain(contract).escrows == (revoked_escrow, other_escrow)
+
+    run = analyst.submit(contract)
+    if needs_review:
+        wait_for_review(officer, run)
+        assert officer.preview_revocation(contract_id=run.contract_id).pending_count == 1
+        officer.approve(run.contract_id)
+
+    run.fetch_result(TIMEOUT_SECONDS)
+    assert {item.destination for item in list_releases(alliance, run, owners)} == {other_escrow}
+    assert_refused(analyst.submit(contract | {"escrows": [revoked_escrow]}), "revoked", "bank_02")
+
+
+def test_revocation_of_one_escrow_ends_a_pending_contract(
+    alliance, analyst, apply_policy, revoke_member
+):
+    apply_policy("bank_02", rules=[])
+    run = analyst.submit(create_contract(escrows=["bank_04", "bank_05"]))
+    wait_for_review(alliance.connect("bank_02", "officer"), run)
+    revoke_member("bank_04")
+    assert_refused(run, "revoked", "bank_02")
 
 
 @pytest.mark.parametrize("is_cached", [False, True])
@@ -27,12 +71,3 @@ def test_catalog_list_names_the_members_that_did_not_answer(create_module_allian
     for members in ((), ("bank_02",)):
         catalogs = alliance.connect("bank_01").list_catalogs(members)
         assert catalogs.unavailable_members == ("bank_02",)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="requesters choose escrows by it")
-def test_other_members_do_not_see_a_revoked_counterparty(alliance, analyst):
-    officer = alliance.connect("bank_02", "officer")
-    officer.revoke(counterparty="bank_03")
-    revoked_members = get_revoked_members(analyst)
-    officer.reinstate(counterparty="bank_03")
-    assert revoked_members == ()

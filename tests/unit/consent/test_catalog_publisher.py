@@ -21,8 +21,8 @@ async def test_change_during_a_request_invalidates_its_reply():
     publisher._read_catalog = Mock(side_effect=[old_read, new_read])
     request = asyncio.create_task(publisher._handle_request(GATEWAY, GetCatalog()))
     await asyncio.sleep(0)
-    new_read.set_result(Catalog("owner", (), ("new_escrow",), (), ()))
+    new_read.set_result(Catalog("owner", (), ("new_escrow",), ()))
     await publisher._handle_refresh(SIBLING, RefreshCatalog())
-    old_read.set_result(Catalog("owner", (), ("old_escrow",), (), ()))
+    old_read.set_result(Catalog("owner", (), ("old_escrow",), ()))
     await request
     transport.call.assert_called_once_with(GATEWAY.node, InvalidateCatalog())

@@ -15,6 +15,7 @@ from consentry.consent.scopes import (
     get_generation,
     get_pending_generation,
     get_review_prefix,
+    is_omitted_escrow,
     list_scopes,
 )
 from consentry.ledger.interface import GuardError, Record, get_next_void_key
@@ -134,6 +135,15 @@ class Decisions:
         decision = None
         if decision_prefix in records:
             decision = decode(records[decision_prefix].value, DecisionRecord)
+        elif revoked_escrows := {
+            item.scope.name
+            for item, is_revoked in states
+            if is_revoked and is_omitted_escrow(item.scope, evaluation, review)
+        }.difference(omitted_escrows):
+            omitted = [*omitted_escrows, *revoked_escrows]
+            return await self.assess_contract(
+                entry, is_by_officer=is_by_officer, omitted_escrows=omitted
+            )
         # A decision of officers includes each acknowledged endorsement. Any other was refused.
         if endorsement_prefix in records and not (decision and decision.officers):
             endorsed = [item for item, _ in states if item.scope.kind != "rule"]

@@ -3,6 +3,8 @@
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 
+from msgspec.structs import replace
+
 from consentry.consent.approval.approvals import REVIEW_GROUP
 from consentry.consent.approval.decisions import get_decision_prefix
 from consentry.consent.approval.policies import Policies
@@ -10,7 +12,13 @@ from consentry.consent.approval.validity import find_local_decision, is_in_force
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.invalidation.holdings import list_covered_contracts
 from consentry.consent.resources import Resources
-from consentry.consent.scopes import get_generation, get_pending_generation, list_scopes
+from consentry.consent.scopes import (
+    get_generation,
+    get_pending_generation,
+    is_omitted_escrow,
+    list_escrow_scopes,
+    list_scopes,
+)
 from consentry.ledger.interface import Record
 from consentry.model.conversion import suggest_name
 from consentry.model.encoding import decode
@@ -149,6 +157,14 @@ class Coverage:
             entry = await self._contracts.get_contract(contract_id)
             contract = entry.contract
             evaluation = evaluate_limits(contract, resources.member, policy)
+            omitted = {
+                item.name
+                for item in list_escrow_scopes(contract, resources.member)
+                if is_omitted_escrow(item, evaluation, review)
+                and self._has_ended(review, item, None)
+            }
+            if escrows := tuple(name for name in evaluation.escrows if name not in omitted):
+                evaluation = replace(evaluation, escrows=escrows)
             scopes = list_scopes(contract_id, contract, resources.member, evaluation)
             if (
                 scope in (None, *scopes)

@@ -6,7 +6,7 @@ from consentry.node.api.contract_ids import resolve_contract_id
 from consentry.node.api.legacy_requests import find_revoked_generation
 from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
 from consentry.wire.api import Name, Page, ReinstateRequest, RevokeRequest
-from consentry.wire.consent import MEMBER_SCOPE_KINDS, Scope, ScopeKind
+from consentry.wire.consent import Scope, ScopeKind
 from consentry.wire.views import Holding, RevocationPreview, RevocationStatus
 
 router = Router()
@@ -28,7 +28,7 @@ async def revoke_scope(call: Call, body: RevokeRequest) -> RevocationStatus:
                 f"{scope} was revoked under this idempotency_key, and then reinstated by "
                 f"{status.user}; use a new key to revoke it again"
             )
-    status = await call.context.services.revocations.revoke(
+    return await call.context.services.revocations.revoke(
         call.user,
         scope,
         body.reason,
@@ -37,7 +37,6 @@ async def revoke_scope(call: Call, body: RevokeRequest) -> RevocationStatus:
         is_in_advance=body.in_advance,
         outcome=call.outcome,
     )
-    return await _announce_change(call, status)
 
 
 @router.route("GET", "/v1/revocations")
@@ -63,10 +62,9 @@ async def preview_revocation(call: Call, kind: ScopeKind, name: Name) -> Revocat
 @router.route("POST", "/v1/reinstatements")
 async def reinstate_scope(call: Call, body: ReinstateRequest) -> RevocationStatus:
     """Allow new approvals in a revoked scope. Earlier approvals stay revoked."""
-    status = await call.context.services.revocations.reinstate(
+    return await call.context.services.revocations.reinstate(
         call.user, Scope(body.kind, body.name), body.generation, call.outcome
     )
-    return await _announce_change(call, status)
 
 
 @router.route("GET", "/v1/abandonable-permits")
@@ -86,13 +84,6 @@ async def abandon_permits(call: Call, body: AbandonRequest) -> list[UnconfirmedP
 
 async def _create_scope(call: Call, kind: ScopeKind, name: str) -> Scope:
     return Scope(kind, await resolve_contract_id(call, name) if kind == "contract" else name)
-
-
-async def _announce_change(call: Call, status: RevocationStatus) -> RevocationStatus:
-    """The catalog lists revoked members, so that requesters choose other default escrows."""
-    if status.scope.kind in MEMBER_SCOPE_KINDS:
-        await call.context.services.catalog.announce_change()
-    return status
 
 
 @router.route("GET", "/v1/holdings")
