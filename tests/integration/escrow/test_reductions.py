@@ -298,15 +298,16 @@ def test_step_with_a_union_column_is_reused(alliance):
     assert alliance.connect("bank_01").submit(contract).wait(TIMEOUT_SECONDS).reused_intermediates
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that filter stays in the escrow")
-def test_precondition_counts_only_the_rows_that_pass_a_lambda(alliance):
+def test_precondition_counts_the_rows_that_only_the_escrow_filters(alliance):
     contract = create_contract(
         sql="FROM alliance.payments_integer WHERE list_filter([id], lambda x: x < 5) != []",
         parameters={},
         conditions={"pre": ["input.row_count <= 5"]},
     )
-    run = alliance.connect("bank_01").submit(contract)
-    assert run.wait(TIMEOUT_SECONDS).state == "ready"
+    analyst = alliance.connect("bank_01")
+    assert analyst.submit(contract).wait(TIMEOUT_SECONDS).reason == "precondition_failed"
+    contract["sql"] = "FROM alliance.payments_integer WHERE id < 5"
+    assert analyst.submit(contract).wait(TIMEOUT_SECONDS).state == "ready"
 
 
 def create_failing_case(*values, reason):
