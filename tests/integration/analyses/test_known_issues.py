@@ -3,7 +3,7 @@
 import pytest
 
 from consentry.devtools.preparation import DEFAULT_POLICY
-from consentry.model.errors import PermissionDeniedError
+from consentry.model.errors import InvalidContractError, PermissionDeniedError
 
 shows_bug = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
 
@@ -39,7 +39,7 @@ def test_owner_with_a_group_size_approves_a_run_from_its_outage(alliance):
     assert run.wait(60).state == "ready"
 
 
-@shows_bug
+@pytest.mark.xfail(strict=True, raises=InvalidContractError, reason="its plan is no safe form")
 def test_format_parameter_keeps_the_group_size(alliance):
     contract = create_contract(
         "SELECT strftime(booked_at, $format), count(*) FROM bank_02.transactions GROUP BY 1",
