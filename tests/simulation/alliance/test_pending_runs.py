@@ -7,6 +7,7 @@ from dataclasses import replace
 
 import pytest
 
+from consentry.consent.approval.reviews import Reviews
 from consentry.consent.messages import NotifyChange, RequestApproval
 from consentry.model.errors import OverloadedError
 from consentry.model.identity import User
@@ -76,6 +77,31 @@ def test_suspended_run_learns_of_a_change_without_a_hint(change):
             assert analyst.status.state == ("refused" if change == "revocation" else "ready")
             workload.world.network.get_extra_delay = None
             await cancel_runs(analysts)
+
+    run_simulation(run_scenario())
+
+
+def test_inbox_does_not_describe_contracts_that_are_decided_meanwhile(monkeypatch):
+    describe, described_ids = Reviews._describe, []
+
+    async def describe_late(reviews, contract_id):
+        described_ids.append(contract_id)
+        await asyncio.sleep(60)
+        return await describe(reviews, contract_id)
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await submit_pending_runs(workload, 10)
+            await asyncio.sleep(5)
+            [owner] = workload.world.list_machines(OWNERS[0])
+            monkeypatch.setattr(Reviews, "_describe", describe_late)
+            officer = User("officer", frozenset({"officer"}))
+            listing = owner.process.create_task(
+                owner.services.reviews.list_pending(officer, limit=1)
+            )
+            await asyncio.sleep(1)
+            await workload.officers[OWNERS[0]].apply_policy(INITIAL_POLICY)
+            assert (await listing, len(described_ids)) == ([], 1)
 
     run_simulation(run_scenario())
 

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
+from itertools import islice
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -17,7 +18,7 @@ from consentry.consent.approval.endorsements import (
     list_endorsers,
     read_escrow_generations,
 )
-from consentry.consent.approval.validity import Validity
+from consentry.consent.approval.validity import Validity, find_local_decision
 from consentry.consent.contracts import Contracts, SignedContract, get_contract_key
 from consentry.consent.notifications import notify_requester
 from consentry.consent.refusals import check_expiry, create_unsafe_form_error
@@ -128,8 +129,9 @@ class Reviews:
         positions = sorted((time, contract_id) for contract_id, time in times.items())
         positions = [position for position in positions if cursor is None or position > cursor]
         pending: list[ContractInfo] = []
-        for start in range(0, len(positions), limit):
-            page = positions[start : start + limit]
+        # Lazily, since a resuming backlog is decided faster than its contracts are described.
+        undecided = (item for item in positions if find_local_decision(ledger, item[1]) is None)
+        while page := list(islice(undecided, limit)):
             infos = await gather_or_cancel(self._describe(contract_id) for _, contract_id in page)
             pending += [
                 replace(info, received_at=time)
