@@ -22,3 +22,23 @@ The rejected options were not built, apart from the first two, which the window 
 
 - The limit of resumed runs first started at its maximum. Eight gateways then resumed 64 analyses of 25 banks at once, and an unrelated
   analysis took 12.6 s. Starting at two, the slowest took 2.2 s, and the backlog of 200 still took 20 s.
+
+## Results
+
+`python -m bench.admission`, with 12 nodes and the clients on 5 cores of a shared machine. One run each. The later version also has
+[failover on progress](load-is-not-a-fault.md) and unrelated changes, so the queue's gain was not measured by itself.
+
+| `overload` | Capacity | Goodput | Failures of a light colleague; p50 |
+|---|--:|--:|--:|
+| Before, 45 s | 31.1/s | 57% | 4 of 22; 26 s |
+| After, 90 s | 38.9/s | 92% | 0 of 45; 2.7 s |
+| After, 180 s | 40.4/s | 86% | 0 of 90; 2.5 s |
+
+Under overload the clients use half a core instead of a fifth, which explains a part of the loss.
+
+| `backlog`, slowest | Same analyst | Another bank | Inbox | Revocation | All 2,000 runs |
+|---|--:|--:|--:|--:|--:|
+| Before | 22 s | 7.1 s | Failed | Not measured | 39 s |
+| After | 0.6 s | 0.6 s | 0.2 s | 0.2 s | 36 s |
+
+The inbox took 12 s with the queue alone. It described, one at a time, each contract that had been decided since its listing, and now skips those.
