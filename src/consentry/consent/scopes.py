@@ -43,6 +43,12 @@ def get_generation(scope: Scope, last_record: Record | None) -> tuple[ScopeGener
     return current, last_record.key == current.revocation_key
 
 
+def list_dropped_scopes(review: Record | None, scopes: list[Scope]) -> list[ScopeGeneration]:
+    """Return the scopes of `review` that a later policy has removed from `scopes`."""
+    reviewed = decode(review.value, ReviewRecord).scopes if review else ()
+    return [item for item in reviewed if item.scope not in scopes]
+
+
 def get_pending_generation(
     scope: Scope, last_record: Record | None, review: Record | None
 ) -> tuple[ScopeGeneration, bool]:

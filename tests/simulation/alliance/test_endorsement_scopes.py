@@ -76,10 +76,14 @@ async def distrust_escrow(*, is_revoked):
         if is_revoked:
             await workload.officers[OWNER].revoke(ESCROW_SCOPE)
         await trust_escrows(world, 2, [ESCROW])
-        info = await give_second_approval(world, contract_id)
         if is_revoked:
-            assert (info.state != "approved", info.decided_by) == (True, (SECOND_OFFICER.name,))
-            info = await approve_contract(world, OWNER, contract_id, None)
+            info = await call_service(
+                world, OWNER, lambda s: s.reviews.get_contract(OFFICER, contract_id)
+            )
+            assert (info.state, info.revoked_by) == ("revoked", OFFICER.name)
+            assert (await get_error(give_second_approval(world, contract_id))).reason == "revoked"
+            return
+        info = await give_second_approval(world, contract_id)
         assert (info.state, info.conditions) == ("approved", LIMIT)
 
 
@@ -93,6 +97,7 @@ async def distrust_escrow(*, is_revoked):
             ),
         ),
         (True, Edit("consent.approval.endorsements:list_endorsers", "not in named", "in ()")),
+        (True, Edit("consent.approval.endorsements:list_endorsers", "revocations.keys()", "set()")),
     ],
 )
 def test_reinstated_escrow_keeps_only_the_conditions_of_a_first_approval(is_revoked_later, edit):
@@ -105,9 +110,9 @@ def test_distrusting_an_escrow_keeps_the_first_approval():
     run_simulation(distrust_escrow(is_revoked=False))
 
 
-def test_distrusting_a_revoked_escrow_revives_no_first_approval():
+def test_distrusting_a_revoked_escrow_revives_no_pending_contract():
     run_simulation(distrust_escrow(is_revoked=True))
-    edit = Edit("consent.approval.endorsements:list_endorsers", "revocations.keys()", "set()")
+    edit = Edit("consent.scopes:list_dropped_scopes", "not in scopes", "in ()")
     with apply_mutation([edit]), pytest.raises(AssertionError):
         run_simulation(distrust_escrow(is_revoked=True))
 

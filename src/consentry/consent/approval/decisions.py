@@ -16,6 +16,7 @@ from consentry.consent.scopes import (
     get_pending_generation,
     get_review_prefix,
     is_omitted_escrow,
+    list_dropped_scopes,
     list_scopes,
 )
 from consentry.ledger.interface import GuardError, Record, get_next_void_key
@@ -132,6 +133,9 @@ class Decisions:
             get_pending_generation(scope, records.get(prefix), review)
             for scope, prefix in zip(scopes, prefixes, strict=True)
         ]
+        if dropped := {item.revocation_key: item for item in list_dropped_scopes(review, scopes)}:
+            revocations = await self._resources.ledger.read(list(dropped))
+            states += [(dropped[key], True) for key in revocations]
         decision = None
         if decision_prefix in records:
             decision = decode(records[decision_prefix].value, DecisionRecord)
