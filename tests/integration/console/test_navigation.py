@@ -154,3 +154,18 @@ def test_only_console_files_are_served_and_with_a_strict_policy(alliance, create
     assert "default-src 'none'" in headers["content-security-policy"]
     assert client.get(url, headers={"If-None-Match": headers["etag"]}).status == 304
     assert client.get(f"{url}/console/core/..%2f..%2fassets.py").status == 404
+
+
+def test_page_stores_nothing_between_sign_out_and_unload(open_console):
+    page = open_console("bank_01", "analyst")
+    expect(page.get_by_role("button", name="Sign out")).to_be_visible()
+    page.evaluate(
+        """async () => {
+          const base = document.querySelector("script[type=module]").src;
+          const { signOut } = await import(new URL("session.js", base));
+          const { storeValue } = await import(new URL("storage.js", base));
+          setTimeout(() => signOut().then(() => storeValue("draft", "late")));
+        }"""
+    )
+    expect(page.get_by_label("API token")).to_be_visible()
+    assert page.evaluate("Object.keys(sessionStorage)") == []

@@ -95,6 +95,7 @@ export async function signOut() {
       }
     }
   }
+  session.name = "";
   sessionStorage.clear();
   location.replace("/");
 }

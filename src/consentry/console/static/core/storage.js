@@ -10,5 +10,6 @@ export function loadValue(name) {
 }
 
 export function storeValue(name, value) {
+  if (!session.name) return; // A page can finish rendering between the sign-out and the unload.
   sessionStorage.setItem(getStorageKey(name), JSON.stringify(value));
 }
