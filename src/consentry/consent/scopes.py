@@ -43,10 +43,15 @@ def get_generation(scope: Scope, last_record: Record | None) -> tuple[ScopeGener
     return current, last_record.key == current.revocation_key
 
 
-def list_dropped_scopes(review: Record | None, scopes: list[Scope]) -> list[ScopeGeneration]:
-    """Return the scopes of `review` that a later policy has removed from `scopes`."""
-    reviewed = decode(review.value, ReviewRecord).scopes if review else ()
-    return [item for item in reviewed if item.scope not in scopes]
+def list_reviewed_scopes(review: Record | None, contract: Contract, member: str) -> list[Scope]:
+    """Return the scopes from when the contract became pending, which no later policy removes.
+
+    A review without scopes counts every listed escrow as trusted.
+    """
+    if review is None:
+        return []
+    reviewed = decode(review.value, ReviewRecord).scopes
+    return [item.scope for item in reviewed] or list_escrow_scopes(contract, member)
 
 
 def get_pending_generation(

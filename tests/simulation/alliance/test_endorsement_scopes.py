@@ -7,7 +7,7 @@ import pytest
 
 from consentry.ledger.requests import RecordedOutcome
 from consentry.wire.consent import Scope
-from consentry.wire.records import EndorsementRecord
+from consentry.wire.records import EndorsementRecord, ReviewRecord
 from tests.simulation.alliance.test_conditions import (
     LIMIT,
     apply_policy,
@@ -106,13 +106,24 @@ def test_reinstated_escrow_keeps_only_the_conditions_of_a_first_approval(is_revo
         run_simulation(trust_reinstated_escrow(is_revoked_later))
 
 
+@pytest.fixture(params=["with_scopes", "without_scopes"])
+def review_format(request, monkeypatch):
+    if request.param == "without_scopes":
+        monkeypatch.setattr(
+            "consentry.consent.approval.approvals.ReviewRecord",
+            lambda message, expires_at, _: ReviewRecord(message, expires_at),
+        )
+
+
+@pytest.mark.usefixtures("review_format")
 def test_distrusting_an_escrow_keeps_the_first_approval():
     run_simulation(distrust_escrow(is_revoked=False))
 
 
+@pytest.mark.usefixtures("review_format")
 def test_distrusting_a_revoked_escrow_revives_no_pending_contract():
     run_simulation(distrust_escrow(is_revoked=True))
-    edit = Edit("consent.scopes:list_dropped_scopes", "not in scopes", "in ()")
+    edit = Edit("consent.scopes:list_reviewed_scopes", "review is None", "True")
     with apply_mutation([edit]), pytest.raises(AssertionError):
         run_simulation(distrust_escrow(is_revoked=True))
 

@@ -16,7 +16,7 @@ from consentry.consent.scopes import (
     get_pending_generation,
     get_review_prefix,
     is_omitted_escrow,
-    list_dropped_scopes,
+    list_reviewed_scopes,
     list_scopes,
 )
 from consentry.ledger.interface import GuardError, Record, get_next_void_key
@@ -129,13 +129,17 @@ class Decisions:
             if self._policies.get_known_policy(records.get(POLICY_PREFIX)) is known:
                 break
         review = None if decision_prefix in records else records.get(review_prefix)
+        reviewed = list_reviewed_scopes(review, entry.contract, member)
+        if dropped := {get_scope_prefix(item): item for item in reviewed if item not in scopes}:
+            records |= await self._resources.ledger.read_last(list(dropped))
         states = [
-            get_pending_generation(scope, records.get(prefix), review)
-            for scope, prefix in zip(scopes, prefixes, strict=True)
+            (generation, is_revoked)
+            for prefix, scope in (*zip(prefixes, scopes, strict=True), *dropped.items())
+            for generation, is_revoked in [
+                get_pending_generation(scope, records.get(prefix), review)
+            ]
+            if is_revoked or prefix not in dropped
         ]
-        if dropped := {item.revocation_key: item for item in list_dropped_scopes(review, scopes)}:
-            revocations = await self._resources.ledger.read(list(dropped))
-            states += [(dropped[key], True) for key in revocations]
         decision = None
         if decision_prefix in records:
             decision = decode(records[decision_prefix].value, DecisionRecord)

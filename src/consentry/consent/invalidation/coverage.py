@@ -16,8 +16,8 @@ from consentry.consent.scopes import (
     get_generation,
     get_pending_generation,
     is_omitted_escrow,
-    list_dropped_scopes,
     list_escrow_scopes,
+    list_reviewed_scopes,
     list_scopes,
 )
 from consentry.ledger.interface import Record
@@ -167,7 +167,7 @@ class Coverage:
             if escrows := tuple(name for name in evaluation.escrows if name not in omitted):
                 evaluation = replace(evaluation, escrows=escrows)
             scopes = list_scopes(contract_id, contract, resources.member, evaluation)
-            scopes += [item.scope for item in list_dropped_scopes(review, scopes)]
+            scopes += list_reviewed_scopes(review, contract, resources.member)
             if (
                 scope in (None, *scopes)
                 and contract.expires_at > resources.environment.get_time()
