@@ -12,7 +12,6 @@ from consentry.transport.interface import Lane, Request
 from consentry.wire.api import PAGE_SIZE_MAX
 from consentry.wire.consent import Attempt, FenceReceipt
 from consentry.wire.records import PermitSet
-from consentry.wire.retention import CellSet
 from consentry.wire.runs import ResultReference
 from consentry.wire.signing import Signed
 from consentry.wire.storage import Catalog
@@ -22,7 +21,6 @@ from consentry.workers.interface import JoinKeys
 CATALOG_LIFETIME_SECONDS = 30.0
 ATTEMPT_COUNT_MAX = 256  # Per request
 BUCKET_COUNT_MAX = 160  # A stage's output has up to the square of this many pieces
-CELL_SET_COUNT_MAX = 4096  # Per input
 REQUEST_KEY_BYTES = 32
 REQUEST_NONCE = bytes(12)  # A `RequestKey` encrypts only one message
 _INPUT_COUNT_MAX = 1024
@@ -186,7 +184,6 @@ class PartRange(Struct, frozen=True, array_like=True):
     end: Annotated[int, Meta(ge=0)] | None = None
     count: Annotated[int, Meta(ge=1, le=64)] = 1  # Of the input's part ranges
     size_class: Annotated[int, Meta(ge=0)] | None = None  # From the owner's `InputEstimate`
-    part_ids: tuple[str, ...] = ()  # From that estimate too. If there are any, the range is ignored
 
 
 class InputRequest(Struct, frozen=True):
@@ -195,9 +192,6 @@ class InputRequest(Struct, frozen=True):
     keys: JoinKeys | None = None  # For the target of a `KeyFlow`
     is_first_hop: bool = False  # With `keys`: sets `KeyMatch.is_first_hop`
     is_matched: bool = False  # For the target of a `LocalJoin`, whose check has passed
-    is_repeatable: bool = False  # Asks for the same rows from any replica, so for no local join
-    # Asks for a selection of cells instead of rows, and lists those that the node holds
-    cells: Annotated[tuple[CellSet, ...], Meta(max_length=CELL_SET_COUNT_MAX)] | None = None
 
 
 class BucketRequest(Struct, frozen=True):

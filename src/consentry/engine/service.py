@@ -10,7 +10,6 @@ from consentry.engine.memo import Memo
 from consentry.engine.planners import Planners
 from consentry.engine.workspace import AttemptWorkspace
 from consentry.escrow.compute.runner import JobRunner
-from consentry.escrow.store.cell_store import FileCellStore
 from consentry.escrow.store.object_files import open_object_files
 from consentry.escrow.store.step_store import FileStepStore
 from consentry.ir.plan import (
@@ -69,7 +68,6 @@ class WorkerEngine:
         self._server = StreamServer(config, self._scanners, self._create_sender)
         self._client = StreamClient(config, environment.roster, self._create_receiver)
         self._runner = JobRunner(environment, config, self._spawner, self._supervisor)
-        self.cells = FileCellStore(config, self._spawner, self._supervisor)
         self.steps = FileStepStore(config)
         self._members = tuple(environment.roster)
         environment.roster.add_listener(self._apply_roster)
@@ -205,7 +203,7 @@ class WorkerEngine:
     def create_workspace(self) -> Workspace:
         self._spawner.check_sandbox()
         self._runner.pool.prestart()
-        return AttemptWorkspace(self._client, self._runner, self._supervisor, self.cells)
+        return AttemptWorkspace(self._client, self._runner, self._supervisor)
 
     async def read_result(self, result: Blob, chunk_index: int) -> tuple[bytes, bool]:
         try:

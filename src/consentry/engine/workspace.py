@@ -3,42 +3,35 @@
 import asyncio
 import contextlib
 import io
-import math
 from collections import Counter
 from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
 from itertools import count
 from typing import Any, TypeVar, cast
 
 from consentry.escrow.compute.runner import JobRunner
-from consentry.escrow.store.cell_store import FileCellStore
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
 from consentry.owner.scan.outgoing import Stream
 from consentry.runtime.priority import Priority
 from consentry.streams.incoming import StreamClient
 from consentry.workers.interface import (
-    CellLoad,
     Job,
     JobOutput,
     JoinKeys,
-    LoadedCells,
     OutgoingStream,
     SpooledInput,
     StagedStream,
     StageTask,
     TaskResult,
 )
-from consentry.workers.messages import BucketSegment, InputPart, SegmentFile, group_by_bucket
+from consentry.workers.messages import InputPart, SegmentFile
 from consentry.workers.supervisor import Activity, Supervisor
 
 ResultT = TypeVar("ResultT")
 
 
 class AttemptWorkspace:
-    def __init__(
-        self, client: StreamClient, runner: JobRunner, supervisor: Supervisor, cells: FileCellStore
-    ) -> None:
-        self._cells = cells
+    def __init__(self, client: StreamClient, runner: JobRunner, supervisor: Supervisor) -> None:
         self._client = client
         self._runner = runner
         self._supervisor = supervisor
@@ -61,9 +54,6 @@ class AttemptWorkspace:
         staging = self._stage_stream(node, request, input_count, is_large, stalled)
         return await self._run_operation(staging)
 
-    async def load_cells(self, load: CellLoad) -> LoadedCells:
-        return await self._run_operation(self._stage_cells(load))
-
     async def compute(self, job: Job) -> JobOutput:
         return await self._run_operation(self._runner.run(job, self._get_inputs(job)))
 
@@ -80,17 +70,6 @@ class AttemptWorkspace:
         outgoing = cast("Stream", stream)
         with self._register_reset(outgoing.reset):
             await self._run_operation(outgoing.send_files(files, priority))
-
-    def divide_part(self, part: SpooledInput, byte_count_max: int) -> list[SpooledInput]:
-        data, items, arrow_bytes = self._get_part(part), [], 0
-        group_bytes = part.byte_count / max(math.ceil(part.byte_count / byte_count_max), 1)
-        for segment, offset in data.iter_segments():
-            items.append(BucketSegment(int(arrow_bytes / group_bytes), segment, offset))
-            arrow_bytes += segment.arrow_byte_count
-        parts = list(map(self._add_part, group_by_bucket(data.file, items).values()))
-        self._staged_bytes += data.byte_count
-        self.delete_parts([part])
-        return parts
 
     def delete_parts(self, parts: Iterable[SpooledInput]) -> None:
         self._delete_parts([part.part_id for part in parts if part.part_id in self._parts])
@@ -135,19 +114,6 @@ class AttemptWorkspace:
         if files:
             # Closing frees the files' pages, which takes time.
             asyncio.get_running_loop().run_in_executor(None, _close_files, files)
-
-    async def _stage_cells(self, load: CellLoad) -> LoadedCells:
-        with contextlib.ExitStack() as cleanup:
-            file = cleanup.enter_context(self._cells.create_output_file())
-            copies = [(indexes, self._get_part(part)) for indexes, part in load.copies]
-            output = await self._cells.load_cells(load, self._get_part(load.part), copies, file)
-            if output.segments is None:
-                return LoadedCells(None, output.object_ids, output.reads)
-            cleanup.pop_all()
-        data = SegmentFile(file, output.segments)
-        self._staged_bytes += data.byte_count
-        part = self._add_part(data)
-        return LoadedCells(part, output.object_ids, [], output.stored, output.object_bytes)
 
     async def _stage_task(self, job: Job, inputs: list[InputPart], task: StageTask) -> TaskResult:
         outputs, steps = await self._runner.compute_task(job, inputs, task)
@@ -195,7 +161,7 @@ class AttemptWorkspace:
         self._part_counts[data.file] += 1
         self._parts[part_id] = data
         byte_count = sum(segment.arrow_byte_count for segment in data.segments)
-        return SpooledInput(part_id, byte_count, any(item.piece_count for item in data.segments))
+        return SpooledInput(part_id, byte_count)
 
     def _get_part(self, part: SpooledInput) -> SegmentFile:
         if part.part_id not in self._parts:

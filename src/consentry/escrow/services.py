@@ -34,16 +34,14 @@ def start_escrow(
 ) -> None:
     cancellations = Cancellations(resources)
     runner = AttemptRunner(resources, contracts, attempts)
-    retained = RetainedInputs(resources, limits.retained_bytes)
+    retained = RetainedInputs(resources)
     key_sender = KeySender(resources, releases)
-    stager = Stager(resources, attempts, key_sender, retained, admission.partition_bytes)
+    stager = Stager(resources, attempts, key_sender, admission.partition_bytes)
     saved_steps, pieces = SavedSteps(resources, contracts.plans), StepPieces(resources)
     reporter = DeletionReporter(resources)
     deletions = StepDeletions(resources, saved_steps, pieces, reporter, limits.saved_step_bytes)
     retention = Retention(resources, pieces, deletions, reporter)
-    sessions = Sessions(
-        resources, contracts, attempts, admission, cancellations, runner, retained, pieces
-    )
+    sessions = Sessions(resources, contracts, attempts, admission, cancellations, runner, pieces)
     jobs = Jobs(
         resources, contracts, admission, runner, stager, sessions, saved_steps, pieces, deletions
     )

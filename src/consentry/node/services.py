@@ -119,7 +119,7 @@ class Services:
             Approvals(resources, contracts, decisions, permits).start,
             permits.start,
             Preconditions(resources, contracts, releases).start,
-            FragmentSender(resources, contracts, releases, terms, self.request_keys).start,
+            FragmentSender(resources, contracts, releases, self.request_keys).start,
             partial(
                 start_escrow,
                 resources,

@@ -7,7 +7,6 @@ from functools import partial
 from msgspec.structs import replace
 
 from consentry.consent.contracts import Contracts
-from consentry.consent.invalidation.retained_inputs import RetentionTerms
 from consentry.consent.messages import (
     CreateRequestKey,
     EncryptedRequest,
@@ -20,7 +19,6 @@ from consentry.ir.plan import Plan
 from consentry.model.encoding import decode
 from consentry.model.errors import InvalidRequestError
 from consentry.model.identity import NodeId
-from consentry.owner.cells import create_cell_release, select_cell_terms
 from consentry.owner.part_ranges import estimate_inputs
 from consentry.owner.request_keys import RequestKeys
 from consentry.owner.scans import add_bucket_hash, create_release_scan, get_own_fragment
@@ -32,7 +30,7 @@ from consentry.transport.dispatch import DECODE_ERRORS
 from consentry.transport.interface import Peer
 from consentry.wire.consent import Permit, get_permitted_snapshots
 from consentry.wire.contract import Contract
-from consentry.wire.records import PermitSet, ReleaseClosure, ReleaseRecord, RetentionNote
+from consentry.wire.records import PermitSet, ReleaseClosure, ReleaseRecord
 from consentry.workers.interface import OutgoingStream
 
 
@@ -42,11 +40,9 @@ class FragmentSender:
         resources: Resources,
         contracts: Contracts,
         releases: ReleaseLog,
-        terms: RetentionTerms,
         request_keys: RequestKeys,
     ) -> None:
         self._request_keys = request_keys
-        self._terms = terms
         self._resources = resources
         self._contracts = contracts
         self._releases = releases
@@ -104,7 +100,7 @@ class FragmentSender:
                 snapshots,
                 fragment,
                 item,
-                is_repeatable=item.is_repeatable or request.buckets is not None,
+                is_repeatable=request.buckets is not None,
             )
             for fragment, item in zip(fragments, request.inputs, strict=True)
         )
@@ -121,25 +117,10 @@ class FragmentSender:
                 scans = [
                     await add_bucket_hash(resources, contract, fragments[0], scans[0], buckets)
                 ]
-            estimates, own = None, permits[resources.member]
-            terms = {
-                index: column_terms
-                for index, item in enumerate(request.inputs)
-                if (column_terms := select_cell_terms(own, fragments[index], item, scans[index]))
-            }
+            estimates = None
             if request.unannounced_bytes_max is not None:
                 node_count = len(resources.environment.roster.get_member(resources.member).nodes)
-                estimates = estimate_inputs(scans, node_count, request.unannounced_bytes_max, terms)
-            notes: list[RetentionNote | None] = [None] * len(scans)
-            for index, item in enumerate(request.inputs):
-                if index in terms and not (estimates or buckets):
-                    origin_ids = (cells.contract_id for cells in item.cells or ())
-                    state, scan = await self._terms.read_state(origin_ids), scans[index]
-                    cells = create_cell_release(
-                        resources, state, contract, attempt, terms[index], item, scan
-                    )
-                    scans[index], notes[index] = cells.scan, cells.note
-                    guard = list(dict.fromkeys(guard + cells.guard))
+                estimates = estimate_inputs(scans, node_count, request.unannounced_bytes_max)
             stream_id = resources.environment.create_id()
             records = [
                 ReleaseRecord(
@@ -155,12 +136,11 @@ class FragmentSender:
                     snapshot_id=snapshots[fragment.table],
                     stream_id=stream_id,
                     buckets=str(buckets) if buckets else None,
-                    retention=note,
                     key_receivers=self._list_key_receivers(contract, released, fragment.name)
                     if is_unmeasured and not estimates
                     else (),
                 )
-                for fragment, note in zip(fragments, notes, strict=True)
+                for fragment in fragments
             ]
             async with self._log_releases(stream, records, permit_set, guard):
                 if buckets:

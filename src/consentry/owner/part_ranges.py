@@ -1,9 +1,7 @@
 """Decides whether an owner answers a request at once, or divides it among its replicas."""
 
 import math
-from collections.abc import Container, Sequence
-
-from msgspec.structs import replace
+from collections.abc import Sequence
 
 from consentry.model.thresholds import get_thresholds
 from consentry.workers.interface import InputEstimate, Scan
@@ -13,20 +11,10 @@ _FILTERED_BYTES_PER_PART_RANGE = 128 << 20
 
 
 def estimate_inputs(
-    scans: Sequence[Scan],
-    node_count: int,
-    unannounced_bytes_max: int,
-    cell_indexes: Container[int] = (),
+    scans: Sequence[Scan], node_count: int, unannounced_bytes_max: int
 ) -> list[InputEstimate] | None:
-    """Return None if this node should send all rows in the stream that asked for them.
-
-    The answer to each scan in `cell_indexes` would be a selection of cells.
-    """
-    estimates = [
-        replace(estimate, part_ids=_list_candidates(scan)) if index in cell_indexes else estimate
-        for index, scan in enumerate(scans)
-        for estimate in [_estimate_input(scan, node_count)]
-    ]
+    """Return None if this node should send all rows in the stream that asked for them."""
+    estimates = [_estimate_input(scan, node_count) for scan in scans]
     is_small = sum(scan.estimate_output_bytes() for scan in scans) <= unannounced_bytes_max
     return None if is_small and not any(item.part_range_starts for item in estimates) else estimates
 
@@ -48,12 +36,6 @@ def _estimate_input(scan: Scan, node_count: int) -> InputEstimate:
         )
     count = min(math.ceil(count), node_count)
     return InputEstimate(size_class, _list_part_range_starts(scan.estimate.row_counts, count))
-
-
-def _list_candidates(scan: Scan) -> tuple[str, ...]:
-    row_counts = scan.estimate.row_counts if scan.estimate else (1,) * len(scan.parts)
-    pairs = zip(scan.parts, row_counts, strict=True)
-    return tuple(dict.fromkeys(part.blob_id for part, row_count in pairs if row_count))
 
 
 def _list_part_range_starts(row_counts: Sequence[int], part_range_count: int) -> tuple[int, ...]:

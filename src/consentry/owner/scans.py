@@ -33,8 +33,6 @@ async def create_release_scan(
             scan = await apply_local_join(resources, contract, plan, snapshots, join, scan)
     part_range = request.part_range
     parts = scan.parts[part_range.start : part_range.end]
-    if part_ids := set(part_range.part_ids):
-        parts = tuple(part for part in scan.parts if part.blob_id in part_ids)
     return replace(
         scan,
         parts=parts,

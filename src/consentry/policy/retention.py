@@ -11,7 +11,7 @@ from consentry.model.durations import parse_duration
 from consentry.model.encoding import compute_digest
 from consentry.model.errors import InvalidPolicyError
 from consentry.wire.contract import Contract
-from consentry.wire.retention import ROW_INDEX_COLUMN, RetentionTerm
+from consentry.wire.retention import RetentionTerm
 
 _WILDCARD = "*"
 
@@ -62,9 +62,6 @@ def iter_terms(
 ) -> Iterator[RetentionTerm]:
     """`scope_generations` has the tables whose retention is not revoked."""
     for table, generation in scope_generations.items():
-        schemas = [item for item in contract.computation.tables if item.table == table]
-        if any(c.name.lower() == ROW_INDEX_COLUMN for item in schemas for c in item.columns):
-            continue  # That column hides the row indexes.
         fragments = [item for item in contract.get_fragments(member) if item.table == table]
         released = sorted({name.lower() for item in fragments for name in item.source_columns})
         for entry in entries:

@@ -8,10 +8,6 @@ from consentry.ir.plan import Column
 from consentry.ir.scans import Distinct, ScanSpec
 from consentry.model.encoding import compute_digest
 
-ROW_INDEX_COLUMN = "file_row_number"  # DuckDB's name for the index of a row in its Parquet file
-# Of a sparser selection, sending the rows costs less than decoding the cells around them.
-ROWS_PER_SELECTED_ROW_MAX = 64
-
 # Arrow can filter and reorder these without carrying values of other rows in shared buffers.
 _CELL_TYPE = re.compile(
     r"BOOLEAN|U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|FLOAT|DOUBLE|DECIMAL\([\d, ]+\)|VARCHAR|UUID"

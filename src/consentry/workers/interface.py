@@ -21,7 +21,6 @@ from consentry.model.identity import NodeId
 from consentry.model.part_files import PartFile
 from consentry.runtime.priority import Priority
 from consentry.wire.contract import Conditions, Function
-from consentry.wire.retention import CellSet, StoredCellSet
 from consentry.wire.saved_steps import StepPiece
 from consentry.wire.storage import Blob
 
@@ -59,16 +58,6 @@ class ScanEstimate(Struct, frozen=True):
     proved_terms: tuple[frozenset[int], ...] = ()
 
 
-class CellScan(Struct, frozen=True, kw_only=True):
-    """Makes a scan output a selection, keys and missing cells, for `Workspace.load_cells`."""
-
-    derivation: str  # From `find_derivation`
-    secret: bytes  # From which the keys of this table and escrow derive
-    contract_id: str
-    retained: dict[int, CellSet]  # Those whose keys may be sent, by index in the request
-    fills: dict[str, tuple[str, float]]  # By column: the term id and the expiry of new cells
-
-
 class Scan(Struct, frozen=True):
     """Evaluates `spec` over the given Parquet parts."""
 
@@ -86,7 +75,6 @@ class Scan(Struct, frozen=True):
     expected_bytes: int | None = None  # The output's size by an earlier estimate. Spares a sample
     # An estimate above this costs a second request, and so is worth a sample.
     unannounced_bytes_max: int | None = None
-    cells: CellScan | None = None
     is_selective: bool = False  # A hint that few rows of each part pass the row filter
 
     def estimate_output_bytes(self) -> float:
@@ -101,8 +89,6 @@ class InputEstimate(Struct, frozen=True):
     size_class: int  # The expected Arrow size, as a power of two
     # The part indexes at which the second and later part ranges start, for similar row counts.
     part_range_starts: tuple[int, ...]
-    # If the owner would answer with cells: the parts whose bounds do not exclude the row filter
-    part_ids: tuple[str, ...] = ()
 
 
 class SpooledInput(Struct, frozen=True):
@@ -110,7 +96,6 @@ class SpooledInput(Struct, frozen=True):
 
     part_id: str
     byte_count: int  # Uncompressed Arrow size
-    has_cells: bool = False  # Only `Workspace.load_cells` can read it
 
 
 class StagedStream(Struct, frozen=True):
@@ -118,37 +103,6 @@ class StagedStream(Struct, frozen=True):
 
     parts: tuple[SpooledInput, ...]
     estimates: tuple[InputEstimate, ...] = ()
-
-
-class SetRead(Struct, frozen=True, array_like=True):
-    """Asks another node of the escrow for the selected cells of one of its sets."""
-
-    set_index: int  # In `CellLoad.retained`
-    object_id: str
-    stored: StoredCellSet
-    selection: bytes
-    keys: dict[str, bytes]  # By column
-
-
-class CellLoad(Struct, frozen=True, kw_only=True):
-    part: SpooledInput  # The output of a scan with a `CellScan`
-    columns: tuple[Column, ...]
-    retained: list[tuple[str, StoredCellSet]]  # As in the request, with the id of each one's object
-    local_ids: tuple[str, ...]  # Those of the objects that are on this node
-    # For each node that has answered `LoadedCells.reads`: their set indexes, and its answer
-    copies: list[tuple[list[int], SpooledInput]] = []
-    object_id: str  # For the new cells that have a term
-    object_bytes_max: int  # Past this size, or on a full disk, no new cell is kept
-    requester: str
-    run_bytes: int  # The load queues by this size
-
-
-class LoadedCells(Struct, frozen=True):
-    part: SpooledInput | None  # None if there are `reads`, or if `object_ids` are damaged
-    object_ids: list[str] = []  # Those that were read
-    reads: list[SetRead] = []  # The load must be repeated with the answers to these
-    stored: list[StoredCellSet] = []  # The contents of the new object
-    object_bytes: int = 0
 
 
 class StagedInput(Struct, frozen=True):
@@ -281,12 +235,6 @@ class Workspace(Protocol):
         for a broken stream. Cancellation resets the connection and discards the partial data.
         """
 
-    async def load_cells(self, load: CellLoad) -> LoadedCells:
-        """Stage exactly the selected rows. Raises `UnavailableError` for a malformed answer.
-
-        Whatever the outcome, the caller must record or delete the object `load.object_id`.
-        """
-
     async def compute(self, job: Job) -> JobOutput:
         """Run the job in the sandbox.
 
@@ -305,9 +253,6 @@ class Workspace(Protocol):
     ) -> None:
         """Send each group as one input of `stream`, which `stop` resets."""
 
-    def divide_part(self, part: SpooledInput, byte_count_max: int) -> list[SpooledInput]:
-        """Replace `part` with consecutive parts of about that Arrow size. No row is copied."""
-
     def delete_parts(self, parts: Iterable[SpooledInput]) -> None:
         """Free the disk space of `parts`. An operation that is reading one may fail."""
 
@@ -325,26 +270,6 @@ class Workspace(Protocol):
 
     async def close(self) -> None:
         """Like `stop`, but also wait until the workers have exited, and wipe the staged data."""
-
-
-class CellStore(Protocol):
-    """The objects of retained cells on this node's disk. It stores none of their keys."""
-
-    def list_objects(self) -> list[str]: ...
-
-    async def read_index(self, object_id: str) -> list[StoredCellSet]:
-        """Return no set if the object is missing or its index is damaged."""
-
-    async def delete_object(self, object_id: str) -> None: ...
-
-    async def send_cells(
-        self,
-        stream: OutgoingStream,
-        columns: tuple[Column, ...],
-        reads: Sequence[SetRead],
-        priority: Priority,
-    ) -> Sequence[str]:
-        """Answer `reads` with one input, or return the ids of missing or damaged objects."""
 
 
 class StepStore(Protocol):
@@ -367,9 +292,6 @@ class StepStore(Protocol):
 class Engine(Protocol):
     @property
     def steps(self) -> StepStore: ...
-
-    @property
-    def cells(self) -> CellStore: ...
 
     async def find_tables(
         self, queries: tuple[tuple[str, str], ...]

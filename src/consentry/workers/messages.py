@@ -44,8 +44,6 @@ class Segment(Struct, frozen=True, array_like=True):
     byte_count: int
     uncompressed_byte_count: int | None = None  # Set if the segment is a zstd frame
     unpacked_byte_count: int | None = None  # Set if columns are packed; their size as Arrow
-    # Set if this is no batch, but a piece of a message of cells: the number of pieces from here on
-    piece_count: int | None = None
     checksum: bytes = b""  # From before the first write. Empty for an encrypted object
 
     @property

@@ -3,9 +3,16 @@
 import duckdb
 import pytest
 
-from tests.integration.escrow.test_shared_cells import ESCROW, OWNERS, RETENTION
 from tests.support.alliances import TIMEOUT_SECONDS, create_contract, create_policy
 
+OWNERS, ESCROW = ("bank_01", "bank_02"), "bank_03"
+RETENTION = {
+    "table": "*",
+    "columns": ["*"],
+    "escrows": [ESCROW],
+    "purposes": ["*"],
+    "retention": "1h",
+}
 # bank_01 has a payment of an account of bank_02, whose own payment of it has no device.
 TABLES = {
     "payments(id, account, device, amount, reference)": [

@@ -1,19 +1,12 @@
 """After a node's failure, a run combines buckets from two releases of the same rows."""
 
-import asyncio
-from unittest import mock
-
 import duckdb
 import pytest
 
-from consentry.escrow.stages.layout import STAGED_ROWS, ExecutionLayout, can_combine_scans
-from consentry.escrow.stages.messages import Task
-from consentry.escrow.stages.session import Session
+from consentry.escrow.stages.layout import ExecutionLayout, can_combine_scans
 from consentry.ir.plan import Column, PlanRequest, TableSchema
 from consentry.ir.scan_sql import format_scan
 from consentry.planner import api
-from consentry.workers.interface import SpooledInput, StagedInput, TaskResult
-from tests.support.planner.execution import format_exact_scan, get_time_units
 from tests.support.planner.stage_execution import plan_stages
 
 BUCKET_COUNT = 4
@@ -36,37 +29,6 @@ def plan_left_join(items_sql, suffix_sql=""):
     fragment = next(item for item in plan.fragments if item.table == "payments")
     assert layout.get_layout(fragment.name).spreads_nulls
     return request, layout, fragment
-
-
-async def capture_hash_task(request, layout, name):
-    resources = mock.Mock()
-    resources.engine.find_hash_keys = mock.AsyncMock(return_value=api.find_hash_keys(request))
-    staged_inputs = [StagedInput(name, "bank_01", SpooledInput("part", 1))]
-    execution, unused = mock.Mock(), mock.Mock()
-    execution.held.permit_set = None
-    session = Session(resources, unused, unused, execution, layout, unused, unused, staged_inputs)
-    session.store = mock.Mock()
-    with mock.patch.object(session, "_run_stage", return_value=TaskResult({}, {})) as run_stage:
-        await session.run_task(Task(name, (STAGED_ROWS,)))
-    return run_stage.call_args.args[0]
-
-
-def test_retained_and_fresh_rows_with_a_null_key_go_to_the_same_buckets():
-    """Retained timestamps are exact, while an owner truncates those that it sends afresh."""
-    request, layout, fragment = plan_left_join("a.booked::DATE, median(b.payee)", "GROUP BY 1")
-    assert get_time_units(fragment) == {"booked": "day"}
-    assert layout.is_deterministic(fragment.name)
-
-    stage = asyncio.run(capture_hash_task(request, layout, fragment.name)).stage
-
-    def list_bucket_days(rows_sql):
-        return duckdb.sql(f"""
-            WITH source AS ({ROWS_SQL}), {fragment.name} AS ({rows_sql})
-            SELECT ({stage.hash_sql}) % {BUCKET_COUNT}, booked::DATE
-            FROM ({stage.sql}) ORDER BY ALL""").fetchall()
-
-    exact_sql, truncated_sql = format_exact_scan(fragment.spec), format_scan(fragment.spec)
-    assert list_bucket_days(exact_sql) == list_bucket_days(truncated_sql)
 
 
 @pytest.mark.parametrize(

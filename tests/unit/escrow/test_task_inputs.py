@@ -21,7 +21,7 @@ def create_graph(home):
     )
     plan = StagePlan((), stages, Plan((), (), ()), ("third",), (), "")
     fragments = (SimpleNamespace(name="fragment"),)
-    layout = ExecutionLayout("", "", {}, fragments, plan, None, BUCKET_COUNT, 1, 1, (), {}, {}, {})
+    layout = ExecutionLayout("", "", {}, fragments, plan, None, BUCKET_COUNT, 1, 1, ())
     return TaskGraph(layout, home, [home])
 
 

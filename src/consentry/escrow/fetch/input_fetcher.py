@@ -9,7 +9,6 @@ from consentry.consent.messages import InputRequest, ReleaseRequest
 from consentry.consent.permits.attempts import Attempts, MemberUnavailableError
 from consentry.consent.resources import Resources
 from consentry.escrow.attempts import Execution
-from consentry.escrow.fetch.cell_pulls import CellPuller
 from consentry.escrow.fetch.encrypted_requests import encrypt_request
 from consentry.escrow.fetch.join_keys import KeySender, KeySet
 from consentry.escrow.fetch.part_ranges import (
@@ -19,7 +18,6 @@ from consentry.escrow.fetch.part_ranges import (
     get_stream_count_max,
 )
 from consentry.escrow.fetch.stream_hedging import pull_from_replicas, pull_part_ranges
-from consentry.escrow.store.retained_inputs import RetainedInputs
 from consentry.ir.plan import Fragment, LocalJoin
 from consentry.model.encoding import encode
 from consentry.model.errors import DiskWriteError, SpoolWriteError, UnavailableError
@@ -82,23 +80,19 @@ class Stager:
         resources: Resources,
         attempts: Attempts,
         key_sender: KeySender,
-        retained: RetainedInputs,
         large_bytes: int,
     ) -> None:
         """Inputs that may exceed `large_bytes` together wait until every owner has answered."""
         self._resources = resources
         self._attempts = attempts
         self._key_sender = key_sender
-        self._retained = retained
         self._large_bytes = large_bytes
 
     async def run_staging(
         self, execution: Execution, operation: Callable[["InputFetcher"], Awaitable[None]]
     ) -> list[StagedInput]:
         """Return what `operation` stages, by owner, or raise once an approver is unavailable."""
-        staging = InputFetcher(
-            self._resources, self._key_sender, self._retained, execution, self._large_bytes
-        )
+        staging = InputFetcher(self._resources, self._key_sender, execution, self._large_bytes)
         await wait_for_first([operation(staging), self._attempts.watch_approvers(execution.held)])
         return staging.list_inputs()
 
@@ -110,11 +104,9 @@ class InputFetcher:
         self,
         resources: Resources,
         key_sender: KeySender,
-        retained: RetainedInputs,
         execution: Execution,
         large_bytes: int,
     ) -> None:
-        self._retained = retained
         self.execution = execution
         self._resources = resources
         self._key_sender = key_sender
@@ -249,22 +241,6 @@ class InputFetcher:
         lagging: asyncio.Event | None = None,
     ) -> Sequence[InputEstimate]:
         """Stage `inputs` from any replica, or return the estimates that it sends instead."""
-        puller = CellPuller(self._resources, self._retained, self.execution, owner)
-        pull = partial(self._pull_from_owner, owner, node_offset, is_large, lagging)
-        stream = await puller.pull_stream(inputs, unannounced_bytes_max, pull)
-        for item, part in zip(inputs, stream.parts, strict=False):
-            self._parts[owner][item.fragment_name, self._round_index, item.part_range.start] = part
-        return stream.estimates
-
-    async def _pull_from_owner(
-        self,
-        owner: str,
-        node_offset: int,
-        is_large: bool,
-        lagging: asyncio.Event | None,
-        inputs: Sequence[InputRequest],
-        unannounced_bytes_max: int | None,
-    ) -> StagedStream:
         execution, transport = self.execution, self._resources.transport
         request = ReleaseRequest(self._permit_set, tuple(inputs), unannounced_bytes_max)
         key_sets = [self._key_sets[item.fragment_name] for item in inputs if item.keys]
@@ -285,9 +261,12 @@ class InputFetcher:
             return stream
 
         nodes = rank_from_node(transport, execution.held.approvers[owner])
-        return await pull_from_owner(
+        stream = await pull_from_owner(
             self._resources, nodes, pull_from_node, node_offset, lagging=lagging
         )
+        for item, part in zip(inputs, stream.parts, strict=False):
+            self._parts[owner][item.fragment_name, self._round_index, item.part_range.start] = part
+        return stream.estimates
 
     def _count_nodes(self, owner: str) -> int:
         return len(self._resources.transport.rank_nodes(owner))

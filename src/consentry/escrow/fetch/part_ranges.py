@@ -2,14 +2,12 @@
 
 import itertools
 import math
-from collections import defaultdict
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from consentry.consent.messages import InputRequest, PartRange
-from consentry.model.encoding import compute_digest
 from consentry.model.errors import UnavailableError
 from consentry.workers.interface import InputEstimate
 
@@ -41,8 +39,7 @@ def check_estimates(estimates: Sequence[InputEstimate], node_count: int) -> None
         starts = (0, *estimate.part_range_starts)
         is_increasing = all(first < second for first, second in itertools.pairwise(starts))
         is_bounded = len(starts) <= node_count and 0 < estimate.size_class <= _SIZE_CLASS_MAX
-        are_distinct = len(set(estimate.part_ids)) == len(estimate.part_ids)
-        if not (is_increasing and is_bounded and are_distinct):
+        if not (is_increasing and is_bounded):
             raise UnavailableError(f"the owner sent an invalid estimate: {estimate}")
 
 
@@ -67,24 +64,6 @@ def divide_requests(
 def list_part_ranges(estimate: InputEstimate, count_max: int) -> list[PartRange]:
     all_starts, size_class = (0, *estimate.part_range_starts), estimate.size_class
     count = min(len(all_starts), count_max)
-    if part_ids := estimate.part_ids:
-        count = min(count, len(part_ids))
-        starts = [index * len(part_ids) // count for index in range(count + 1)]
-        return [
-            PartRange(start, end, count, size_class, part_ids[start:end])
-            for start, end in itertools.pairwise(starts)
-        ]
     chosen = [all_starts[index * len(all_starts) // count] for index in range(count)]
     ends = [*chosen[1:], None]
     return [PartRange(*bounds, count, size_class) for bounds in zip(chosen, ends, strict=True)]
-
-
-def list_shares(estimate: InputEstimate, node_count: int) -> dict[int, PartRange]:
-    """Return the parts of `estimate` by the index of their assigned node, which never changes."""
-    shares = defaultdict(list)
-    for part_id in estimate.part_ids:
-        shares[int(compute_digest(part_id)[:8], 16) % node_count].append(part_id)
-    return {
-        index: PartRange(0, None, len(shares), estimate.size_class, tuple(part_ids))
-        for index, part_ids in shares.items()
-    }

@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from consentry.escrow.stages.grouping import group_buckets
 from consentry.escrow.stages.layout import (
-    FIRST_SHARE,
     STAGED_ROWS,
     ExecutionLayout,
     list_final_inputs,
@@ -161,19 +160,10 @@ class TaskGraph:
             for bucket in self._list_pending(fragment.name, needed):
                 if bucket == STAGED_ROWS:
                     yield self._coordinator, Task(fragment.name, (bucket,))
-                elif bucket <= FIRST_SHARE:
-                    yield (
-                        self._find_assigned_node(FIRST_SHARE - bucket),
-                        Task(fragment.name, (bucket,)),
-                    )
         for stage in self._layout.plan.stages:
             if pending := self._list_pending(stage.name, needed):
                 yield from self._iter_loads(stage, pending, needed)
                 yield from self._iter_stage_tasks(stage, pending)
-
-    def _find_assigned_node(self, node_index: int) -> Location:
-        candidates = (item for item in self._workers if item.node.index == node_index)
-        return next(candidates, self._workers[node_index % len(self._workers)])
 
     def _list_pending(self, name: str, needed: dict[str, set[int]]) -> list[int]:
         return sorted(needed[name] - self._outputs[name].keys() - self._running[name])

@@ -1,7 +1,7 @@
 """Decides whether a run has stages, into how many buckets its rows go, and who sends them."""
 
 import math
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 
@@ -16,7 +16,6 @@ from consentry.escrow.fetch.part_ranges import (
     OwnerEstimate,
     get_stream_count_max,
     list_part_ranges,
-    list_shares,
 )
 from consentry.escrow.store.objects import SavedStep
 from consentry.escrow.store.saved_steps import Reuse
@@ -33,8 +32,6 @@ from consentry.workers.interface import Relation
 
 # The one "bucket" of the task that divides the rows which the coordinating node has staged
 STAGED_ROWS = -1
-# The "bucket" of the task that loads the share of node 0. Those of the others count down from it.
-FIRST_SHARE = -2
 
 _BUCKET_BYTES_MAX = 64 << 20
 _GROUP_BYTES_MAX = 16 << 20
@@ -51,7 +48,7 @@ _SPREAD_STEPS_PER_LIMIT = 16
 
 
 class Source(Struct, frozen=True):
-    """An owner's part range. Each node pulls its own buckets of it, or one loads it."""
+    """An owner's part range. Each node pulls its own buckets of it."""
 
     fragment_name: str
     owner: str
@@ -72,9 +69,7 @@ class ExecutionLayout(Struct, frozen=True):
     bucket_count: int
     bucket_bytes: int  # The target size of a bucket
     byte_count: int  # Estimated, of all fragments
-    sources: tuple[Source, ...]  # The coordinating node stages all other rows but the shares
-    # By fragment name and node index: the parts whose cells that node loads, and divides itself
-    shares: dict[str, tuple[tuple[Source, ...], ...]] = {}
+    sources: tuple[Source, ...]  # The coordinating node stages all other rows
     saved_steps: dict[str, SavedStep] = {}  # By `ReusedStep.name`
     piece_buckets: dict[str, int] = {}  # The bucket of each of their pieces, by its id
 
@@ -83,8 +78,7 @@ class ExecutionLayout(Struct, frozen=True):
 
     def list_pulled_inputs(self) -> set[tuple[str, str]]:
         """Return the (owner, fragment name) pairs that the tasks pull themselves."""
-        shared = (item for shares in self.shares.values() for share in shares for item in share)
-        return {(item.owner, item.fragment_name) for item in (*self.sources, *shared)}
+        return {(item.owner, item.fragment_name) for item in self.sources}
 
     def find_stage(self, name: str) -> Stage | None:
         return next((stage for stage in self.plan.stages if stage.name == name), None)
@@ -119,8 +113,7 @@ class ExecutionLayout(Struct, frozen=True):
         if name in self.saved_steps:  # No task produces it
             return ()
         has_sources = any(source.fragment_name == name for source in self.sources)
-        first = STAGED_ROWS - len(self.shares.get(name, ()))
-        return range(first, self.bucket_count if has_sources else 0)
+        return range(STAGED_ROWS, self.bucket_count if has_sources else 0)
 
     def is_exchanged(self, item: StageInput) -> bool:
         """Return whether every task of `item`'s source can output rows of any bucket."""
@@ -133,7 +126,7 @@ class ExecutionLayout(Struct, frozen=True):
         candidates = self.list_task_buckets(item.source_name)
         if self.is_exchanged(item) or not candidates:
             return candidates
-        return [bucket for bucket in (*range(candidates[0], 0), *buckets) if bucket in candidates]
+        return [bucket for bucket in (STAGED_ROWS, *buckets) if bucket in candidates]
 
     @property
     def group_bytes(self) -> int:
@@ -159,9 +152,7 @@ class ExecutionLayout(Struct, frozen=True):
         # Another scan may group the table's parts differently.
         fragment = self.get_fragment(name)
         is_reduced = fragment.apply_reduction().spec.is_grouped
-        # A share without a hash key is divided by the sizes of its segments.
-        is_unhashed = name in self.shares and not self.get_layout(name).key_indexes
-        return not (is_reduced or is_unhashed or name in self.plan.numbered_fragments)
+        return not (is_reduced or name in self.plan.numbered_fragments)
 
 
 def list_final_inputs(plan: StagePlan) -> list[StageInput]:
@@ -238,9 +229,6 @@ async def create_layout(
         return None
     get_fragment = execution.plan.plan.get_fragment
     run_id, sources = execution.held.attempt.run_id, []
-    shares: defaultdict[str, defaultdict[int, list[Source]]] = defaultdict(
-        lambda: defaultdict(list)
-    )
     for answer in estimates:
         replica_count = len(roster.get_member(answer.owner).nodes)
         for item, estimate in zip(answer.inputs, answer.estimates, strict=True):
@@ -255,15 +243,6 @@ async def create_layout(
                 continue
             # Other columns go to other replicas, and the same ones to those that have them cached.
             node_index = int(compute_digest((answer.owner, get_fragment(name).columns))[:8], 16)
-            if estimate.part_ids:
-                for index, part_range in list_shares(estimate, node_count).items():
-                    node_index, share_bytes = (
-                        (node_index + 1) % replica_count,
-                        size // part_range.count,
-                    )
-                    source = Source(name, answer.owner, part_range, share_bytes, node_index)
-                    shares[name][index].append(source)
-                continue
             part_ranges = list_part_ranges(estimate, get_stream_count_max(size, byte_count))
             for part_range in part_ranges:
                 node_index = (node_index + 1) % replica_count
@@ -281,7 +260,6 @@ async def create_layout(
         bucket_bytes,
         byte_count,
         tuple(sources),
-        {name: tuple(tuple(item[i]) for i in range(node_count)) for name, item in shares.items()},
         reuse.saved_steps if reuse else {},
         _assign_pieces(reuse.sources if reuse else (), node_count, bucket_count),
     )

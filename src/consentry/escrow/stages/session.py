@@ -4,28 +4,21 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Hashable, Mapping, Sequence
 
-from msgspec.structs import replace
-
 from consentry.consent.resources import Resources
 from consentry.escrow.admission import Admission, format_requester
 from consentry.escrow.attempts import Execution
 from consentry.escrow.stages.graph import format_task_key
 from consentry.escrow.stages.layout import (
-    FIRST_SHARE,
     STAGED_ROWS,
     ExecutionLayout,
     is_read_by_bucket,
 )
 from consentry.escrow.stages.loading import BucketLoader
 from consentry.escrow.stages.messages import Location, Task, TaskOutput
-from consentry.escrow.stages.shares import ShareLoader
 from consentry.escrow.stages.shuffle_blocks import ShuffleBlockParts, ShuffleBlockStore
 from consentry.escrow.store.objects import check_retention
-from consentry.escrow.store.retained_inputs import RetainedInputs
 from consentry.escrow.store.step_access import StepAccess
 from consentry.ir.plan import Plan
-from consentry.ir.scan_sql import format_reduction, format_truncation
-from consentry.ir.scans import OWNER_PARAMETER
 from consentry.ir.stages import Stage, StageInput, format_fragment_hash, list_block_buckets
 from consentry.model.errors import UnavailableError
 from consentry.model.sql import quote_identifier
@@ -48,7 +41,7 @@ from consentry.workers.interface import (
 
 _FETCHING_TASK_COUNT = 3  # So that one task computes while the inputs of the next arrive
 _ROW_POSITION_BITS = 37
-_TASK_BITS = 3  # Tell apart the tasks that output blocks of one bucket and owner
+_TASK_BITS = 1  # Tells apart the tasks that output blocks of one bucket and owner
 
 
 class Session:
@@ -56,7 +49,6 @@ class Session:
         self,
         resources: Resources,
         admission: Admission,
-        retained: RetainedInputs,
         execution: Execution,
         layout: ExecutionLayout,
         location: Location,
@@ -76,7 +68,6 @@ class Session:
         self._staged_inputs = staged_inputs
         self._tasks = TaskSet()
         self._loader = BucketLoader(resources, execution, layout, self._tasks)
-        self._share_loader = ShareLoader(resources, retained, execution, layout)
         self._fetch_slots = asyncio.Semaphore(_FETCHING_TASK_COUNT)
         self._computations = TaskIndex[TaskOutput](self._tasks)
         self._stage_outputs: dict[Hashable, TaskOutput] = {}
@@ -149,8 +140,6 @@ class Session:
                     del self.running_tasks[key]
             elif task.buckets == (STAGED_ROWS,):
                 parts = await self._divide_staged_rows(task.name)
-            elif task.buckets[0] <= FIRST_SHARE:
-                parts = await self._load_share(task.name, FIRST_SHARE - task.buckets[0])
             else:
                 parts = await self._load_bucket(task)
         output_id = self._resources.environment.create_id()
@@ -177,35 +166,15 @@ class Session:
             parts[task.buckets[0], owner].append(part)
         return parts
 
-    async def _load_share(self, name: str, share_index: int) -> ShuffleBlockParts:
-        """Also drop the rows that a fresh release would have omitted."""
-        spec = self._layout.get_fragment(name).apply_reduction().spec
-        sql = f"FROM {quote_identifier(name)}"
-        # The owner has applied the terms, and only it can bind its name.
-        needs_owner = OWNER_PARAMETER in replace(spec, terms=()).parameters
-        if self._execution.conditions.allows_single_values and not needs_owner:
-            sql = format_reduction(spec, sql)
-        task = await self._create_hash_task(name, sql)
-        relations = (Relation(name, task.stage.columns),)
-
-        async def divide_rows(item: StagedInput) -> dict[int, SpooledInput]:
-            return (await self._run_stage(task, relations, [item])).parts
-
-        return await self._share_loader.load_share(name, share_index, divide_rows)
-
-    async def _create_hash_task(self, name: str, sql: str) -> StageTask:
-        """Return a task that hashes the output of `sql` as the fragment's owners would.
-
-        Retained timestamps are exact, and a repeated task may get truncated ones. Both must put a
-        row in the same bucket.
-        """
+    async def _create_hash_task(self, name: str) -> StageTask:
+        """Return a task that hashes the rows of a fragment as its owners would."""
         computation = self._execution.entry.contract.computation
         all_keys = await self._resources.engine.find_hash_keys(computation)
         keys = next(item for item in all_keys if item.fragment_name == name)
         hash_sql = format_fragment_hash(keys, self._layout.get_layout(name))
         spec = self._layout.get_fragment(name).spec
         inputs = (StageInput(name, name, "split"),)
-        stage = Stage(name, inputs, format_truncation(spec, sql), spec.columns, hash_sql)
+        stage = Stage(name, inputs, f"FROM {quote_identifier(name)}", spec.columns, hash_sql)
         return StageTask(stage, 0, self._layout.bucket_count, self._layout.plan.engine_version)
 
     async def _compute_stage(
@@ -254,7 +223,7 @@ class Session:
                 by_owner[item.owner].append(item)
         if not is_read_by_bucket(self._layout.plan, name):
             return {(0, owner): [item.part for item in items] for owner, items in by_owner.items()}
-        task = await self._create_hash_task(name, f"FROM {quote_identifier(name)}")
+        task = await self._create_hash_task(name)
         relations = (Relation(name, task.stage.columns),)
         outputs = await gather_or_cancel(
             self._run_stage(task, relations, items) for items in by_owner.values()

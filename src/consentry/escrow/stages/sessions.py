@@ -27,7 +27,6 @@ from consentry.escrow.stages.messages import (
 from consentry.escrow.stages.session import Session
 from consentry.escrow.stages.shuffle_blocks import LostInputError
 from consentry.escrow.store.objects import list_origins
-from consentry.escrow.store.retained_inputs import RetainedInputs
 from consentry.escrow.store.step_access import StepAccess
 from consentry.escrow.store.step_pieces import StepPieces
 from consentry.model.errors import UnavailableError
@@ -63,7 +62,6 @@ class Sessions:
         admission: Admission,
         cancellations: Cancellations,
         runner: AttemptRunner,
-        retained: RetainedInputs,
         pieces: StepPieces,
     ) -> None:
         self._resources = resources
@@ -72,7 +70,6 @@ class Sessions:
         self._admission = admission
         self._cancellations = cancellations
         self._runner = runner
-        self._retained = retained
         self._pieces = pieces
         self._sessions: dict[str, Session] = {}  # By session id
         self._leases: dict[str, _Lease] = {}  # By layout id
@@ -105,7 +102,6 @@ class Sessions:
         session = Session(
             self._resources,
             self._admission,
-            self._retained,
             execution,
             layout,
             location,

@@ -40,7 +40,7 @@ def compute_task_key(task: ScanTask, is_compressed: bool) -> str | None:
     """Return None if no other run can have the task's output. A new field becomes part of it."""
     scan = task.scan
     has_hash_parameter = scan.bucket_hash is not None and bool(scan.bucket_hash.parameters)
-    if not task.is_cacheable or scan.spec.has_run_inputs or scan.cells or has_hash_parameter:
+    if not task.is_cacheable or scan.spec.has_run_inputs or has_hash_parameter:
         return None
     scan = replace(
         scan,

@@ -13,11 +13,11 @@ from msgspec.structs import replace
 from consentry.ir.scan_sql import format_where_clause
 from consentry.ir.scans import ScanSpec, list_parameters
 from consentry.owner.scan.sources import format_source, list_read_columns, open_source
-from consentry.wire.retention import ROW_INDEX_COLUMN
 from consentry.workers import database
 from consentry.workers.interface import Scan
 from consentry.workers.part_file_system import format_relation
 
+_ROW_INDEX_COLUMN = "file_row_number"
 _PART_INDEX_COLUMN = "file_index"  # DuckDB's name
 # With more matches, the second pass would decode most pages.
 _MATCH_COUNT_PER_PART_MAX = 32
@@ -28,15 +28,15 @@ def format_lookup_source(scan: Scan, values: Mapping[str, Any]) -> str | None:
     names = {column.name.lower() for column in scan.table_columns}
     if (
         not (scan.is_selective and scan.parts and _is_lookup(scan.spec))
-        or not names.isdisjoint((_PART_INDEX_COLUMN, ROW_INDEX_COLUMN))  # They would hide DuckDB's
+        or not names.isdisjoint((_PART_INDEX_COLUMN, _ROW_INDEX_COLUMN))  # They would hide DuckDB's
         or (matches := _find_matches(scan, values)) is None
     ):
         return None
     columns = list_read_columns(scan)
     queries = (
         f"SELECT {database.format_casts(columns)} "
-        f"FROM {format_relation([scan.parts[part_index]], columns, [ROW_INDEX_COLUMN])} "
-        f"WHERE {ROW_INDEX_COLUMN} IN ({', '.join(map(str, row_indexes))})"
+        f"FROM {format_relation([scan.parts[part_index]], columns, [_ROW_INDEX_COLUMN])} "
+        f"WHERE {_ROW_INDEX_COLUMN} IN ({', '.join(map(str, row_indexes))})"
         for part_index, row_indexes in sorted(matches.items())
     )
     return " UNION ALL ".join(queries) or format_source((), columns)
@@ -48,10 +48,10 @@ def _is_lookup(spec: ScanSpec) -> bool:
 
 def _find_matches(scan: Scan, values: Mapping[str, Any]) -> dict[int, list[int]] | None:
     """Return row indexes by part index. Stop and return None as soon as there are too many."""
-    indexes = f"{_PART_INDEX_COLUMN}, {ROW_INDEX_COLUMN}"
+    indexes = f"{_PART_INDEX_COLUMN}, {_ROW_INDEX_COLUMN}"
     columns = list_read_columns(scan)
     casts = database.format_casts(columns)
-    relation = format_relation(scan.parts, columns, [_PART_INDEX_COLUMN, ROW_INDEX_COLUMN])
+    relation = format_relation(scan.parts, columns, [_PART_INDEX_COLUMN, _ROW_INDEX_COLUMN])
     rows_sql = f"SELECT {casts}, {indexes} FROM {relation}"
     limit = _MATCH_COUNT_PER_PART_MAX * len(scan.parts)
     terms = scan.spec.terms

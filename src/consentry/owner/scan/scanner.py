@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from consentry.model.errors import SpoolWriteError, UnavailableError
-from consentry.owner.scan import cell_scans, estimates
+from consentry.owner.scan import estimates
 from consentry.owner.scan import evaluation as scans
 from consentry.streams.codec.segments import EncodedSegment
 from consentry.streams.spool import Spool
@@ -59,10 +59,7 @@ def start_scan(scan: Scan, is_compressed: bool, thread_count: int) -> ScanOutput
     """Return the first segments of `scan`. `continue_scan` returns the next."""
     global _segments
     database.apply_settings(threads=thread_count)
-    if scan.cells is None:
-        _segments = scans.iter_bucket_segments(scan, _member, is_compressed)
-    else:
-        _segments = cell_scans.iter_cell_segments(scan, _member)
+    _segments = scans.iter_bucket_segments(scan, _member, is_compressed)
     return continue_scan()
 
 

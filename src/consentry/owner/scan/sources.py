@@ -13,7 +13,6 @@ from consentry.model.errors import InvalidRequestError
 from consentry.model.part_files import PartFile
 from consentry.model.sql import quote_identifier
 from consentry.model.thresholds import get_thresholds
-from consentry.wire.retention import ROW_INDEX_COLUMN
 from consentry.workers import database
 from consentry.workers.interface import JOIN_KEY_BYTES_MAX, Scan
 from consentry.workers.part_file_system import format_relation, mount_parts
@@ -34,8 +33,8 @@ class _SmallTable:
     decoded_bytes: int | None = None  # 0 if it turned out not to fit
 
 
-# By parts, columns and whether rows have their index. The least recently used is first.
-_small_tables: dict[tuple[tuple[PartFile, ...], tuple[Column, ...], bool], _SmallTable] = {}
+# By parts and columns. The least recently used is first.
+_small_tables: dict[tuple[tuple[PartFile, ...], tuple[Column, ...]], _SmallTable] = {}
 
 
 @contextlib.contextmanager
@@ -56,7 +55,7 @@ def open_source(scan: Scan, sql: str | None = None) -> Iterator[tuple[database.C
         if is_decoded:
             yield cursor, SOURCE_RELATION
         else:
-            sql = sql or format_source(scan.parts, list_read_columns(scan), scan.cells is not None)
+            sql = sql or format_source(scan.parts, list_read_columns(scan))
             yield cursor, f"({sql})"
 
 
@@ -69,7 +68,7 @@ def list_read_columns(scan: Scan) -> Sequence[Column]:
 @contextlib.contextmanager
 def _open_small_table(scan: Scan) -> Iterator[_SmallTable]:
     """The second use decodes the parts, which are immutable. A failure discards the table."""
-    key = scan.parts, scan.table_columns, scan.cells is not None
+    key = scan.parts, scan.table_columns
     table = _small_tables.pop(key, None) or _SmallTable(database.open_cursor())
     with contextlib.ExitStack() as on_failure:
         on_failure.enter_context(table.cursor)
@@ -106,17 +105,14 @@ def _decode_source(cursor: database.Cursor, sql: str, columns: Sequence[Column])
     return byte_count
 
 
-def format_source(
-    parts: Sequence[PartFile], columns: Sequence[Column], has_row_index: bool = False
-) -> str:
+def format_source(parts: Sequence[PartFile], columns: Sequence[Column]) -> str:
     """Return a query for `columns` of the mounted `parts`, with their declared types."""
     if parts:
-        relation = format_relation(parts, columns, [ROW_INDEX_COLUMN] if has_row_index else [])
+        relation = format_relation(parts, columns)
     else:
         names = (quote_identifier(column.name) for column in columns)
         relation = f"(SELECT {', '.join(f'NULL AS {name}' for name in names)} LIMIT 0)"
-    row_index = f", {ROW_INDEX_COLUMN}" if has_row_index else ""
-    return f"SELECT {database.format_casts(columns)}{row_index} FROM {relation}"
+    return f"SELECT {database.format_casts(columns)} FROM {relation}"
 
 
 @contextlib.contextmanager

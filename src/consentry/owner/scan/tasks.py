@@ -5,7 +5,6 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from consentry.model.part_files import PartFile
 from consentry.model.thresholds import get_thresholds
 from consentry.workers.interface import Scan
 from consentry.workers.messages import BUCKETED_BYTES_MAX
@@ -70,7 +69,7 @@ def _iter_tasks(input_index: int, scan: Scan) -> Iterator[ScanTask]:
     are_shared = [not specs[indexes].has_run_inputs for indexes in proved_terms]
     for indexes in _group_parts(estimate.row_counts, are_shared, row_count_max):
         row_count = sum(estimate.row_counts[index] for index in indexes)
-        selected = _select_parts(scan, tuple(scan.parts[index] for index in indexes))
+        selected = replace(scan, parts=tuple(scan.parts[index] for index in indexes))
         proved = frozenset.intersection(*[proved_terms[i] for i in indexes] or [frozenset()])
         spec = specs.get(proved) or scan.spec.omit_terms(proved)
         yield ScanTask(
@@ -80,15 +79,6 @@ def _iter_tasks(input_index: int, scan: Scan) -> Iterator[ScanTask]:
             row_count * estimate.output_row_bytes,
             is_cacheable=bool(indexes and estimate.proved_terms),
         )
-
-
-def _select_parts(scan: Scan, parts: tuple[PartFile, ...]) -> Scan:
-    """The descriptors of all parts' retained cells can take megabytes in each call."""
-    if (cells := scan.cells) is not None:
-        part_ids = {part.blob_id for part in parts}
-        retained = {i: item for i, item in cells.retained.items() if item.part_id in part_ids}
-        cells = replace(cells, retained=retained)
-    return replace(scan, parts=parts, cells=cells)
 
 
 def _group_parts(

@@ -4,7 +4,6 @@
 |---|---|
 | `fetch` | An attempt asks another node of its escrow for a stage's rows, a step or cells |
 | `fetch_end` | That stream is complete |
-| `cell_grant` | An owner has chosen the retained cells whose keys a release sends |
 | `saved_step` | A run is about to record a step, whose files are named after its pieces |
 | `late_step_holder` | A node that has forwarded a job to the node of a step suspects that node |
 """
@@ -22,13 +21,11 @@ from consentry.escrow.store.objects import SavedStep
 from consentry.escrow.store.saved_steps import SavedSteps
 from consentry.escrow.store.step_pieces import FetchStepPieces
 from consentry.model.encoding import decode
-from consentry.owner import fragments
 from consentry.transport.network import TlsTransport
 
 _FETCH_KINDS = {
     "FetchShuffleBlocks": "exchange",
     "FetchStepPieces": "step_copy",
-    "FetchCells": "cell_copy",
 }
 
 
@@ -40,7 +37,6 @@ def report_events(find_log_path):
             file.write(f"{line}\n".encode())
 
     _report_fetches(log_event)
-    _report_cell_grants(log_event)
     _report_saved_steps(log_event)
     _report_late_step_holders(log_event)
 
@@ -75,25 +71,6 @@ def _report_fetches(log_event):
         return stream
 
     Execution.__init__, AttemptWorkspace.pull = initialize_and_index, report_and_pull
-
-
-def _report_cell_grants(log_event):
-    create_cell_release = fragments.create_cell_release
-
-    def create_and_report(resources, state, contract, attempt, *arguments):
-        release = create_cell_release(resources, state, contract, attempt, *arguments)
-        sets = release.scan.cells.retained.values()
-        log_event(
-            "cell_grant",
-            sender=str(resources.environment.node),
-            attempt_id=attempt.attempt_id,
-            table=release.scan.spec.table,
-            retained_until=release.note.retained_until,
-            cell_sets=sorted({(cells.contract_id, cells.expires_at) for cells in sets}),
-        )
-        return release
-
-    fragments.create_cell_release = create_and_report
 
 
 def _report_saved_steps(log_event):

@@ -15,8 +15,6 @@ from consentry.escrow.admission import EscrowLimits
 from consentry.node.roster_store import RosterStore
 from consentry.node.services import Services
 from consentry.wire import signing
-from tests.support.simulator.alliance.cell_checker import CellChecker
-from tests.support.simulator.alliance.cells import FakeCellStore
 from tests.support.simulator.alliance.checker import Checker
 from tests.support.simulator.alliance.data import TABLES
 from tests.support.simulator.alliance.engine import FakeEngine
@@ -66,10 +64,6 @@ class _ObservedSigner(signing.Signer):
 
 class AllianceMachine(ClockMachine):
     services = signer = engine = None
-
-    @cached_property
-    def cell_store(self):
-        return FakeCellStore(self.world)
 
     @cached_property
     def step_store(self):
@@ -162,7 +156,6 @@ class Alliance(World):
         self.counts = Counter()
         self.released_slices = Counter()  # By complete streams
         self.checker = Checker(self)
-        self.cell_checker = CellChecker(self)
         self.event_listeners = []
         observe_key_shares(self)
 

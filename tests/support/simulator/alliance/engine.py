@@ -25,7 +25,6 @@ from consentry.workers.interface import (
     TaskResult,
 )
 from tests.support.simulator.alliance import planner
-from tests.support.simulator.alliance.cells import CellRows
 from tests.support.simulator.alliance.data import (
     FAILING_FUNCTION,
     RESULT_CHUNK_COUNT,
@@ -70,25 +69,12 @@ class FakeWorkspace:
         self._parts[part_id] = rows
         slices = [piece for item in rows for piece in item.slices]
         byte_count = math.ceil(sum(_get_bytes(self._world, s) for s in slices))
-        return SpooledInput(part_id, byte_count, any(isinstance(item, CellRows) for item in rows))
-
-    async def load_cells(self, load):
-        self._world.report_event("load", self.machine)
-        await self._world.sleep_in_worker()
-        self._verify_open()
-        (answer,) = self._list_rows([load.part])
-        loaded = self._engine.cells.load_cells(load, answer, self._stage_part)
-        if loaded.stored:
-            self._world.report_event("fill", self.machine)
-        return loaded
+        return SpooledInput(part_id, byte_count)
 
     async def send_parts(self, stream, groups, priority):
         self._verify_open()
         self.streams.append(stream)
         await stream.send_parts([self._list_rows(group) for group in groups])
-
-    def divide_part(self, part, byte_count_max):
-        return [part]
 
     def delete_parts(self, parts):
         for part in parts:
@@ -234,7 +220,6 @@ class FakeWorkspace:
 class FakeEngine:
     def __init__(self, machine):
         self._machine = machine
-        self.cells = machine.cell_store
         self.handler = None
         self.streams = {}  # Outgoing
         self.steps = machine.step_store

@@ -254,7 +254,7 @@ MUTATIONS = {
         flow_scenarios.revoke_before_request_arrives,
         key_check_not_encrypted=[
             Edit(
-                "escrow.fetch.input_fetcher:InputFetcher._pull_from_owner",
+                "escrow.fetch.input_fetcher:InputFetcher._pull_stream",
                 "self._follows_key_check",
                 "False",
             )
@@ -302,7 +302,7 @@ MUTATIONS = {
         flow_scenarios.share_keys,
         keys_sent_without_log=[
             Edit(
-                "escrow.fetch.input_fetcher:InputFetcher._pull_from_owner",
+                "escrow.fetch.input_fetcher:InputFetcher._pull_stream",
                 "if key_sets:",
                 "if False:",
             )

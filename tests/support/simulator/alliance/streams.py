@@ -9,7 +9,6 @@ from consentry.consent.messages import REQUEST_NONCE, EncryptedRequest, ReleaseR
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import ConflictError, ConsentryError, UnavailableError
 from consentry.wire.records import PermitSet
-from tests.support.simulator.alliance.cells import select_cells
 from tests.support.simulator.alliance.data import Rows, Slice, select_bucket
 from tests.support.simulator.alliance.planner import LOCAL_MATCH
 from tests.support.simulator.loop import NO_PROCESS
@@ -44,7 +43,6 @@ class Stream:
         self.request = request
         self.is_exchange = decode(request, dict)["type"] in (
             "FetchShuffleBlocks",
-            "FetchCells",
             "FetchStepPieces",
         )
         self.peer = receiver.node
@@ -52,7 +50,6 @@ class Stream:
         self.start_step, self.start_time = world.loop.step_count, world.loop.now
         self.inputs = []  # The fragment and the slices of each scan
         self.has_released = False
-        self._cell_answers = {}  # By input index: the scan and its `CellRows`
         self.received = world.loop.create_future()
         self._receiver_process, self._sender_process = receiver.process, sender.process
         self._is_reset = False
@@ -63,16 +60,11 @@ class Stream:
 
     @property
     def is_disclosure(self):
-        """Whether the request shows a bucket count, or the outcome of a key check.
-
-        A fragment whose key check has passed gets no shares, whose requests are `is_repeatable`.
-        """
+        """Whether the request shows a bucket count, or the outcome of a key check."""
         if self.is_exchange:
             return False
         request = decode(self.request, ReleaseRequest)
-        return request.buckets is not None or any(
-            item.is_matched or item.is_repeatable for item in request.inputs
-        )
+        return request.buckets is not None or any(item.is_matched for item in request.inputs)
 
     @property
     def attempt(self):
@@ -96,11 +88,6 @@ class Stream:
 
     async def send(self, scans):
         self.inputs = [(scan.spec, list_slices(scan)) for scan in scans]
-        self._cell_answers = {
-            index: (scan, select_cells(scan, self.attempt, list_slices(scan), self.world.random))
-            for index, scan in enumerate(scans)
-            if scan.cells is not None
-        }
         await self._send_inputs()
 
     async def send_buckets(self, scan, buckets, run_id):
@@ -120,8 +107,6 @@ class Stream:
     async def _send_inputs(self):
         attempt = self.attempt
         groups = [[Rows(attempt, tuple(slices))] for _, slices in self.inputs]
-        for index, (_, answer) in self._cell_answers.items():
-            groups[index] = [answer]
         await self._send_outcome((groups, ()))
         self.world.released_slices.update(item for _, slices in self.inputs for item in slices)
 
@@ -193,8 +178,6 @@ class Stream:
             self.world.checker.observe_exchange(self)
         elif is_intact:
             self.world.checker.observe_release(self)
-            for scan, answer in self._cell_answers.values():
-                self.world.cell_checker.observe_release(self, scan, answer)
             self.has_released = True
             self.world.report_event("batch", self.sender, self.receiver)
         if not departed.done():
