@@ -28,6 +28,8 @@ class PartFile(Struct, frozen=True, array_like=True):
     byte_count: int
     # Concatenated. The node computed them from the buffers that matched the blob's checksum.
     block_checksums: bytes
+    row_count: int | None = None  # `Tables.get_parts` always sets it
+    encoded_statistics: bytes = b""  # See `wire.part_statistics`. Bytes are cheap to hash and send
 
 
 def compute_block_checksum(block: bytes | memoryview) -> bytes:

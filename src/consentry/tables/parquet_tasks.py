@@ -20,16 +20,18 @@ from consentry.ir.plan import Column
 from consentry.model.errors import InvalidRequestError, UnavailableError
 from consentry.model.part_files import PartFile, PartTooWideError
 from consentry.model.sql import quote_identifier
+from consentry.wire.part_statistics import ColumnStatistics, has_bounds
 from consentry.wire.storage import PartDescription
 from consentry.workers.database import Cursor, open_cursor
 from consentry.workers.linux import create_memory_file
 from consentry.workers.part_file_system import format_relation, mount_parts
 
 _READ_PART = "read_parquet($paths, hive_partitioning = false)"
+_LENGTH_FUNCTIONS = {"VARCHAR": "strlen", "BLOB": "octet_length"}
 
 
 def describe_part(path: str) -> PartDescription:
-    """Decode every page of the Parquet file at `path`, and return its columns and row count."""
+    """Decode every page of the Parquet file at `path`, and describe its columns."""
     parameters = {"paths": [path]}
     with open_cursor() as cursor:
         try:
@@ -40,9 +42,7 @@ def describe_part(path: str) -> PartDescription:
             check_column_names(_get_top_level_names(fields))
             _check_values(path)
             rows = cursor.execute(f"DESCRIBE FROM {_READ_PART}", parameters).fetchall()
-            [(row_count, *_)] = cursor.execute(
-                f"SELECT count(*), max(hash(COLUMNS(*))) FROM {_READ_PART}", parameters
-            ).fetchall()
+            description = _scan_columns(cursor, path, tuple(Column(*row[:2]) for row in rows))
             for name, type_name, *_ in rows:
                 if "MAP(" in type_name:
                     _check_map_keys(cursor, path, name)
@@ -59,9 +59,28 @@ def describe_part(path: str) -> PartDescription:
                     f"column {name!r} has the type {type_name[:200]}, which SQL cannot express. "
                     "Give each field of a struct a name"
                 ) from None
-    return PartDescription(
-        tuple(Column(name, type_name) for name, type_name, *_ in rows), row_count
+    return description
+
+
+def _scan_columns(cursor: Cursor, path: str, columns: tuple[Column, ...]) -> PartDescription:
+    items = []
+    for column in columns:
+        name = quote_identifier(column.name)
+        bounds, size = "[NULL, NULL]", "NULL"
+        if has_bounds(column):
+            bounds = f"TRY_CAST([min({name}), max({name})] AS VARCHAR[])"
+        elif function := _LENGTH_FUNCTIONS.get(column.type):
+            size = f"coalesce(sum({function}({name})), 0)"
+        # The hash makes DuckDB decode every value.
+        items.append(f"row(max(hash({name})), count(*) - count({name}), {bounds}, {size})")
+    # DuckDB answers no aggregate from the file's own statistics, since `open_cursor` disables that.
+    [(row_count, *values)] = cursor.execute(
+        f"SELECT count(*), {', '.join(items)} FROM {_READ_PART}", {"paths": [path]}
+    ).fetchall()
+    statistics = (
+        ColumnStatistics(count, low, high, size) for _, count, (low, high), size in values
     )
+    return PartDescription(columns, row_count, tuple(statistics))
 
 
 def merge_parts(parts: tuple[PartFile, ...], columns: tuple[Column, ...], output_path: str) -> str:

@@ -5,6 +5,7 @@ from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, S
 from typing import TypeVar
 
 from blake3 import blake3
+from msgspec.structs import replace
 
 from consentry.ir.plan import Column
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
@@ -16,6 +17,8 @@ from consentry.model.errors import (
     StaleRequestError,
     UnavailableError,
 )
+from consentry.model.part_files import PartFile
+from consentry.runtime.cache import LruCache
 from consentry.runtime.environment import Environment
 from consentry.tables.blobs import ReplicatedBlobStore
 from consentry.tables.catalog import VersionedCatalog
@@ -30,6 +33,7 @@ from consentry.tables.records import (
     Upload,
     decode_value,
 )
+from consentry.wire.part_statistics import encode_statistics
 from consentry.wire.storage import PartDescription
 from consentry.workers.interface import Engine
 
@@ -39,6 +43,8 @@ _TASK_MODULE = "tables.parquet_tasks"
 _READ_BATCH_SIZE = 500
 # Scans and rewrites leave one of the engine's task workers to the uploads.
 _UPKEEP_TASKS_MAX = 3
+_STATISTICS_CACHE_BYTES = 16 << 20
+_CACHE_ENTRY_BYTES = 256
 
 
 def is_purged(version: CatalogVersion, upload: Upload) -> bool:
@@ -64,6 +70,21 @@ class PartStore:
         self._engine = engine
         self._catalog = catalog
         self._upkeep_slots = asyncio.Semaphore(_UPKEEP_TASKS_MAX)
+        self._statistics: LruCache[str, bytes] = LruCache(_STATISTICS_CACHE_BYTES)  # By record key
+
+    async def get_files(self, parts: Sequence[Part]) -> tuple[PartFile, ...]:
+        """Return the verified local files of `parts`, with their row counts and statistics."""
+        files = await self._blobs.get_part_files([part.blob for part in parts])
+        keys = [PART_PREFIX + part.blob.blob_id for part in parts]
+        missing_keys = [key for key in keys if key not in self._statistics]
+        for key, record in (await self._read_records(missing_keys)).items():
+            upload = decode_value(record, Upload)
+            data = encode_statistics(dict(zip(upload.columns, upload.statistics, strict=False)))
+            self._statistics.put(key, data, len(data) + _CACHE_ENTRY_BYTES)
+        return tuple(
+            replace(file, row_count=part.row_count, encoded_statistics=data or b"")
+            for file, part, data in zip(files, parts, map(self._statistics.get, keys), strict=True)
+        )
 
     async def receive(
         self, chunks: AsyncIterable[bytes], table: str | None, outcome: RequestOutcome
@@ -202,7 +223,9 @@ class PartStore:
                 f"{_TASK_MODULE}:describe_part", (path,), PartDescription
             )
             part, now = Part(blob, description.row_count), self._environment.get_time()
-            upload = Upload(part, description.columns, now, catalog_version, table)
+            upload = Upload(
+                part, description.columns, now, catalog_version, table, description.statistics
+            )
             await self._commit_upload(upload, purge_error_type)
         except BaseException:
             await asyncio.shield(self._blobs.discard(blob_id))  # This needs no majority.

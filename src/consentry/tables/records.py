@@ -21,6 +21,7 @@ from consentry.ir.plan import Column
 from consentry.ledger.interface import Record
 from consentry.model.encoding import decode
 from consentry.model.errors import ConsentryError
+from consentry.wire.part_statistics import ColumnStatistics
 from consentry.wire.records import EventRecord
 from consentry.wire.storage import Blob, TableInfo
 
@@ -65,6 +66,7 @@ class Upload(StoredValue, frozen=True):
     uploaded_at: float
     catalog_version: int = 0  # Its rows were read or received under this version, or a later one
     table: str | None = None  # The only table that may load it. None allows any
+    statistics: tuple[ColumnStatistics, ...] = ()  # For each of `columns`. Empty up to 0.5.0
 
 
 class LoadSpan(Struct, frozen=True, array_like=True):

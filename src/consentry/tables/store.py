@@ -87,8 +87,7 @@ class TableStore:
             snapshot = await self._catalog.read_snapshot(snapshot_id)
             if not snapshot.table.columns:
                 raise NotFoundError(f"snapshot {snapshot_id} was lost")
-            parts = [part for part in snapshot.parts if part.row_count]
-            return await self._blobs.get_part_files([part.blob for part in parts])
+            return await self._parts.get_files([part for part in snapshot.parts if part.row_count])
         except (NotFoundError, LostBlobError):
             member = self._environment.member
             raise RefusedError(

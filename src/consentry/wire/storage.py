@@ -4,6 +4,7 @@ from msgspec import Struct
 
 from consentry.ir.plan import Column
 from consentry.wire.holds import HoldId
+from consentry.wire.part_statistics import ColumnStatistics
 
 DISK_RESERVE_BYTES = 1 << 30  # Free space that jobs and their results leave to the ledger
 
@@ -50,3 +51,4 @@ class PartDescription(Struct, frozen=True):
 
     columns: tuple[Column, ...]
     row_count: int
+    statistics: tuple[ColumnStatistics, ...] = ()  # One for each column, or none
