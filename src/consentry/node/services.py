@@ -16,6 +16,7 @@ from consentry.consent.invalidation.coverage import Coverage
 from consentry.consent.invalidation.deletion_reports import DeletionReports
 from consentry.consent.invalidation.erasures import Erasures
 from consentry.consent.invalidation.holdings import Holdings
+from consentry.consent.invalidation.invalidator import Invalidator
 from consentry.consent.invalidation.purges import Purges
 from consentry.consent.invalidation.reconciliation import Reconciliation
 from consentry.consent.invalidation.removals import Removals
@@ -91,18 +92,15 @@ class Services:
         )
         self.witnesses = Witnesses(resources)
         older_attempts = OlderAttempts(resources, attempts, releases, self.witnesses)
-        purges = Purges(resources, contracts, open_permits, older_attempts)
+        invalidator = Invalidator(
+            resources, contracts, open_permits, older_attempts, self.witnesses
+        )
+        purges = Purges(resources, invalidator)
         self.erasures = Erasures(resources, terms, purges)
-        self.removals = Removals(resources, contracts, open_permits, attempts, releases)
+        self.removals = Removals(resources, invalidator, attempts, releases)
         self.hold = HoldConfirmations(resources, self.policies, older_attempts, self.witnesses)
         self.revocations = Revocations(
-            resources,
-            contracts,
-            self.holdings,
-            coverage,
-            older_attempts,
-            self.witnesses,
-            open_permits,
+            resources, invalidator, self.holdings, coverage, older_attempts
         )
         self.gateway = Gateway(resources, contracts, catalogs, drafter, coordinator)
         self.deliveries = Deliveries(resources, attempts, coordinator)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from consentry.model.errors import RefusalReason, RefusedError
 from consentry.wire.consent import Scope
 from consentry.wire.contract import Contract, GroupSizeWaiver
+from consentry.wire.dependencies import InvalidatedSet
 from consentry.wire.records import (
     VOID_PREFIX,
     DecisionRecord,
@@ -153,10 +154,12 @@ def get_guard_keys(decision: DecisionRecord) -> list[str]:
 
 def is_covered(scopes: Iterable[ScopeGeneration], revoked: ScopeGeneration) -> bool:
     """P2: return whether the revocation of `revoked` covers a permit or approval with `scopes`."""
-    # Earlier generations count, because their own revocation may still be unacknowledged.
-    return any(
-        item.scope == revoked.scope and item.generation <= revoked.generation
-        for item in expand_scopes(scopes)
+    return depends_on(scopes, InvalidatedSet([revoked.dependency]))
+
+
+def depends_on(scopes: Iterable[ScopeGeneration], invalidated: InvalidatedSet) -> bool:
+    return invalidated.contains_any(
+        item.dependency for item in expand_scopes(scopes) if item.scope.kind in invalidated.kinds
     )
 
 

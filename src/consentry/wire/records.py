@@ -26,6 +26,7 @@ id, if any, as their subject.
 | `request_key/<attempt>/<id>`             | `ReleaseRecord`, which only fences read      |
 | `target_size/<attempt>/<id>` *           | `ReleaseRecord`; only release 0.4.0 wrote it |
 | `purged/<snapshot>`                      | Empty: bars executions that pinned it        |
+| `purge_acknowledged/<digest>`            | Empty: those executions have stopped         |
 | `fence/<attempt>`                        | Empty                                        |
 | `failure/<contract>/<run>`               | `ErrorInfo` of a failed computation          |
 | `computed/<contract>/<run>/<n>`          | `ResultReference` of a stored result         |
@@ -68,6 +69,7 @@ from consentry.model.errors import RefusalReason
 from consentry.model.identity import MemberInfo, NodeId
 from consentry.wire.consent import Attempt, Scope, ScopeKind
 from consentry.wire.contract import Conditions, GroupSizeWaiver
+from consentry.wire.dependencies import Dependency
 from consentry.wire.retention import RetentionTerm
 from consentry.wire.signing import Signed
 
@@ -130,6 +132,10 @@ def get_audit_index_fields(term: str, time: float) -> dict[str, Any]:
 class ScopeGeneration(Struct, frozen=True, order=True, array_like=True):
     scope: Scope
     generation: int
+
+    @property
+    def dependency(self) -> Dependency:
+        return Dependency(self.scope.kind, self.scope.name, self.generation)
 
     @property
     def reinstatement_key(self) -> str:

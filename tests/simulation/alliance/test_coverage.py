@@ -130,17 +130,18 @@ def test_node_with_outdated_roster_releases_nothing():
     run_simulation(fetch_from_escrow_with_outdated_roster())
 
 
+LIST_RENEWED = "consent.invalidation.dependents:DependentPermits._list_renewed_contracts"
+
+
 @pytest.mark.parametrize(
     ("edit", "create_scenario"),
     [
         (
-            Edit("consent.permits.renewals:select_covered", "in decisions.values()", "in ()"),
+            Edit(LIST_RENEWED, "in decisions.values()", "in ()"),
             lambda: revoke_added_escrow("after_decision"),
         ),
         (
-            Edit(
-                "consent.permits.renewals:select_covered", "record.group == RENEWAL_GROUP", "False"
-            ),
+            Edit(LIST_RENEWED, "record.group == RENEWAL_GROUP", "False"),
             lambda: revoke_added_escrow("before_decision"),
         ),
         (

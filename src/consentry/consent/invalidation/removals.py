@@ -2,15 +2,16 @@
 
 import asyncio
 from collections.abc import Collection, Iterable
-from contextlib import suppress
 
-from consentry.consent.contracts import Contracts
+from consentry.consent.invalidation.invalidator import (
+    REPORT_TIMEOUT_SECONDS,
+    Invalidation,
+    Invalidator,
+)
 from consentry.consent.permits.attempts import Attempts, HeldAttempt
-from consentry.consent.permits.closing import PermitCloser
 from consentry.consent.permits.open_permits import (
     PERMIT_GROUP,
     OpenPermit,
-    OpenPermitIndex,
     decode_permit,
     get_abandonment_prefix,
 )
@@ -19,10 +20,10 @@ from consentry.consent.resources import Resources
 from consentry.ledger.intents import Write
 from consentry.ledger.interface import Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
-from consentry.model.errors import InvalidRequestError, NotFoundError
+from consentry.model.errors import InvalidRequestError, NotFoundError, UnavailableError
 from consentry.model.identity import User
 from consentry.model.membership import AbandonRequest, UnconfirmedPermit
-from consentry.protocol.issuing import list_participants
+from consentry.wire.dependencies import Dependency
 from consentry.wire.records import (
     AUDIT_TOPIC,
     ROSTER_PREFIX,
@@ -31,21 +32,17 @@ from consentry.wire.records import (
 )
 from consentry.wire.signing import Signed
 
-_TIMEOUT_SECONDS = 5.0
-
 
 class Removals:
     def __init__(
         self,
         resources: Resources,
-        contracts: Contracts,
-        index: OpenPermitIndex,
+        invalidator: Invalidator,
         attempts: Attempts,
         releases: ReleaseLog,
     ) -> None:
         self._resources = resources
-        self._contracts = contracts
-        self._index = index
+        self._invalidator = invalidator
         self._attempts = attempts
         self._releases = releases
 
@@ -79,17 +76,17 @@ class Removals:
         members = [name for name in members if name not in current_members]
         if not members:
             return ()
-        # Either a permit's append sees the roster version, or this sees that permit.
-        records = await ledger.revoke((await ledger.read([key]))[key], PERMIT_GROUP)
-        permits = [p for p in map(decode_permit, records) if await self._involves_any(p, members)]
-        purpose = f"the removal of {', '.join(members)}"
-        closer = PermitCloser(resources, self._contracts, self._index, permits, purpose=purpose)
-
-        async def close_and_record() -> None:
-            await ledger.append(await closer.close_permits())
-
-        await asyncio.wait([resources.tasks.start(close_and_record())], timeout=_TIMEOUT_SECONDS)
-        return tuple(_describe_attempts(closer.list_unconfirmed()))
+        invalidation = self._invalidator.invalidate_dependency(
+            Invalidation(
+                f"the removal of {', '.join(members)}",
+                [Dependency("member", name) for name in members],
+                [(await ledger.read([key]))[key]],
+            )
+        )
+        await asyncio.wait([invalidation.task], timeout=REPORT_TIMEOUT_SECONDS)
+        if invalidation.closer is None:
+            raise UnavailableError(f"{resources.member} could not list its open permits")
+        return tuple(_describe_attempts(invalidation.closer.list_unconfirmed()))
 
     async def list_abandonable_permits(self, user: User) -> list[UnconfirmedPermit]:
         """Return the open permits of deliveries to removed members that nobody has abandoned."""
@@ -135,13 +132,6 @@ class Removals:
         key = get_abandonment_prefix(permit.attempt_id) + resources.environment.create_id()
         event = EventRecord("permit_abandonment", user.name, details)
         return resources.create_record(key, event, topic=AUDIT_TOPIC, subject=permit.contract_id)
-
-    async def _involves_any(self, permit: OpenPermit, members: Collection[str]) -> bool:
-        """An unknown contract counts, since stopping another attempt only makes it start again."""
-        with suppress(NotFoundError):
-            contract = (await self._contracts.get_contract(permit.attempt.contract_id)).contract
-            return any(name in members for name in list_participants(permit.attempt, contract))
-        return True
 
 
 def _describe_attempts(permits: Iterable[OpenPermit]) -> list[UnconfirmedPermit]:

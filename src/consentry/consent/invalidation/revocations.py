@@ -1,22 +1,16 @@
-"""Revocation: records it, closes every permit that it covers, then acknowledges it."""
+"""Officers' revocations and reinstatements, and their statuses."""
 
 import asyncio
-import logging
 import re
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from consentry.consent.approval.decisions import RENEWAL_GROUP
-from consentry.consent.contracts import Contracts
 from consentry.consent.invalidation.coverage import Coverage, CoverageReport
 from consentry.consent.invalidation.holdings import Holdings
-from consentry.consent.permits.closing import PermitCloser
-from consentry.consent.permits.open_permits import PERMIT_GROUP, OpenPermitIndex
-from consentry.consent.permits.renewals import select_covered
+from consentry.consent.invalidation.invalidator import Invalidation, Invalidator
 from consentry.consent.resources import Resources
 from consentry.consent.rollback.older_attempts import OlderAttempts
-from consentry.consent.rollback.witnesses import Witnesses
 from consentry.consent.scopes import SCOPE_PREFIX, get_generation
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
@@ -42,20 +36,6 @@ from consentry.wire.views import RevocationPreview, RevocationStatus
 REVOCATION_GROUP = "revocation"
 _SCOPE_TOPIC = "scope"
 _RESUME_DELAY_SECONDS = 1.0
-_SLOW_SECONDS = 0.5
-
-_logger = logging.getLogger(__name__)
-
-
-@dataclass(slots=True)
-class _Progress:
-    task: asyncio.Task[None] = field(init=False)
-    closer: PermitCloser | None = None  # Set once the revocation is recorded
-    permit_count: int = 0  # The open permits that it covered
-
-    @property
-    def has_failed(self) -> bool:
-        return self.task.done() and self.task.exception() is not None
 
 
 @dataclass(slots=True)
@@ -64,28 +44,23 @@ class _Request:
 
     task: asyncio.Task[RevocationStatus] = field(init=False)
     record: Record | None = None  # Set once the revocation is decided
-    progress: _Progress | None = None  # Set once the request's generation is confirmed
+    invalidation: Invalidation | None = None  # Set once the request's generation is confirmed
 
 
 class Revocations:
     def __init__(
         self,
         resources: Resources,
-        contracts: Contracts,
+        invalidator: Invalidator,
         holdings: Holdings,
         coverage: Coverage,
         older_attempts: OlderAttempts,
-        witnesses: Witnesses,
-        index: OpenPermitIndex,
     ) -> None:
-        self._older_attempts = older_attempts
-        self._witnesses = witnesses
         self._resources = resources
-        self._contracts = contracts
+        self._invalidator = invalidator
         self._holdings = holdings
         self._coverage = coverage
-        self._index = index
-        self._progress: dict[str, _Progress] = {}
+        self._older_attempts = older_attempts
         self._requests: dict[object, _Request] = {}  # By arguments and idempotency key
 
     def start(self) -> None:
@@ -150,12 +125,12 @@ class Revocations:
         if request.task.done():
             return request.task.result()
         member = self._resources.member
-        closer = request.progress.closer if request.progress else None
-        waiting_for, reasons = self._describe_wait(closer)
+        waiting_for, reasons = self._invalidator.describe_wait(request.invalidation)
         if not waiting_for:
-            record_name = "the revocation" if closer is None else "its acknowledgment"
+            is_recorded = bool(request.invalidation and request.invalidation.closer)
+            record_name = "its acknowledgment" if is_recorded else "the revocation"
             reason = f"{member} has not stored {record_name} on a majority of its nodes"
-            raise RevocationPendingError(closer is not None, (member,), (reason,))
+            raise RevocationPendingError(is_recorded, (member,), (reason,))
         raise RevocationPendingError(True, waiting_for, reasons)
 
     def _start_request(
@@ -181,16 +156,16 @@ class Revocations:
                         resources.ledger, create_revocation
                     )
             record = request.record
-            request.progress = progress = self._resume(record)
+            request.invalidation = invalidation = self._resume(record)
             value = decode(record.value, ScopeRecord)
             first = ScopeGeneration(scope, value.target.generation - value.repetition_count)
             report = CoverageReport(resources, self._coverage, first)
-            await asyncio.shield(progress.task)
+            await asyncio.shield(invalidation.task)
             status = await self._describe(record)
             if (covered := await report.wait_for_result()) is None:
                 return status
             return replace(
-                status, covered=replace(covered, open_permit_count=progress.permit_count)
+                status, covered=replace(covered, open_permit_count=invalidation.permit_count)
             )
 
         request.task = resources.tasks.start(
@@ -278,9 +253,8 @@ class Revocations:
     async def preview(self, user: User, scope: Scope) -> RevocationPreview:
         user.require_role("officer", "auditor")
         target, _ = await self._read_scope(_normalize_scope(scope))
-        permits = await self._resources.ledger.list_open(PERMIT_GROUP)
-        covered = await select_covered(self._resources, permits, target)
-        return await self._coverage.describe_coverage(target, len(covered))
+        permit_count = await self._invalidator.count_open_permits(target.dependency)
+        return await self._coverage.describe_coverage(target, permit_count)
 
     async def _read_scope(self, scope: Scope) -> tuple[ScopeGeneration, Record | None]:
         prefix = get_scope_prefix(scope)
@@ -300,11 +274,13 @@ class Revocations:
         closure = (
             await self._resources.find_record(CLOSED_PREFIX + record.key) if is_revocation else None
         )
-        closer = self._resume(record).closer if is_revocation and closure is None else None
-        waiting_for, reasons = self._describe_wait(closer)
+        invalidation = self._resume(record) if is_revocation and closure is None else None
+        closer = invalidation.closer if invalidation else None
+        waiting_for, reasons = self._invalidator.describe_wait(invalidation)
         # A restore may have lost a later reinstatement, and the permits that followed it.
         if closure and (peers := await self._older_attempts.list_unconfirmed_since(record.key)):
-            closure, waiting_for, reasons = None, peers, (self._describe_restore_wait(peers),)
+            closure, waiting_for = None, peers
+            reasons = (self._older_attempts.describe_wait(peers),)
         return RevocationStatus(
             scope=value.target.scope,
             generation=value.target.generation,
@@ -318,91 +294,43 @@ class Revocations:
             wait_reasons=reasons,
         )
 
-    def _describe_wait(self, closer: PermitCloser | None) -> tuple[tuple[str, ...], ...]:
-        """Return whom a recorded revocation waits for, and why."""
-        if closer is None:
-            return (), ()
-        nodes, reasons = self._older_attempts.waiting_for, closer.wait_reasons
-        if nodes:
-            reasons += (self._describe_restore_wait(nodes),)
-        return tuple(dict.fromkeys(closer.waiting_for + nodes)), reasons
-
-    def _describe_restore_wait(self, peers: tuple[str, ...]) -> str:
-        return (
-            f"{', '.join(peers)} must confirm that the attempts from before the restore of "
-            f"{self._resources.member} have stopped"
-        )
-
     def _schedule_resumption(self, record: Record) -> None:
         async def resume_if_open() -> None:
             index = self._resources.environment.node.index
             await asyncio.sleep(_RESUME_DELAY_SECONDS * (1 + index))
             if self._resources.ledger.get_local(CLOSED_PREFIX + record.key) is None:
-                progress = self._resume(record)
-                await asyncio.wait([progress.task])
-                if progress.has_failed:
+                task = self._resume(record).task
+                await asyncio.wait([task])
+                if task.exception() is not None:
                     self._schedule_resumption(record)
 
         if record.group == REVOCATION_GROUP:
             tasks, random = self._resources.tasks, self._resources.environment.random
             tasks.start(retry_while_unavailable(random, resume_if_open))
 
-    def _resume(self, record: Record) -> _Progress:
-        progress = self._progress.get(record.key)
-        if progress is None:
-            progress = self._progress[record.key] = _Progress()
-            progress.task = self._resources.tasks.start(self._acknowledge(record, progress))
-            progress.task.add_done_callback(lambda _: self._progress.pop(record.key))
-        return progress
+    def _resume(self, record: Record) -> Invalidation:
+        resources, value = self._resources, decode(record.value, ScopeRecord)
+        target = value.target
 
-    async def _acknowledge(self, record: Record, progress: _Progress) -> None:
-        resources = self._resources
-        ledger, random = resources.ledger, resources.environment.random
-        value = decode(record.value, ScopeRecord)
-        get_time = asyncio.get_running_loop().time
-        started_at = get_time()
-        # Always `revoke`: an `append` followed by a `read` could miss a permit.
-        with ledger.expedite_operations():
-            permits = await retry_while_unavailable(
-                random, lambda: ledger.revoke_all([record], [PERMIT_GROUP, RENEWAL_GROUP])
-            )
-            covered = await retry_while_unavailable(
-                random, lambda: select_covered(resources, permits, value.target)
-            )
-        recorded_at = get_time()
-        progress.permit_count = len(covered)
-        progress.closer = PermitCloser(
-            resources,
-            self._contracts,
-            self._index,
-            covered,
-            purpose=f"the revocation of {value.target.scope}",
+        def create_acknowledgment() -> list[Record]:
+            return [
+                resources.create_record(f"index/{record.key}", value, topic=_SCOPE_TOPIC),
+                self._create_record(CLOSED_PREFIX + record.key, value),
+                *self._older_attempts.create_markers(record.key),
+                self._holdings.create_pending_deletion(target),
+            ]
+
+        async def request_deletions() -> None:
+            await asyncio.shield(invalidation.task)
+            await self._holdings.request_deletions(target)
+
+        description = f"the revocation of {target.scope}"
+        invalidation = Invalidation(
+            description, [target.dependency], [record], create_acknowledgment
         )
-        # A restored ledger has forgotten permits, and a witness reveals a later rollback.
-        older_attempts = resources.tasks.start(self._older_attempts.wait_until_closed())
-        witness = resources.tasks.start(self._witnesses.publish())
-        records = await progress.closer.close_permits()
-        closed_at = get_time()
-        await older_attempts
-        await witness
-        index_record = resources.create_record(f"index/{record.key}", value, topic=_SCOPE_TOPIC)
-        records += [index_record, self._create_record(CLOSED_PREFIX + record.key, value)]
-        records += self._older_attempts.create_markers(record.key)
-        records.append(self._holdings.create_pending_deletion(value.target))
-        with ledger.expedite_operations():
-            await retry_while_unavailable(random, lambda: ledger.append(records))
-        resources.tasks.start(self._holdings.request_deletions(value.target))
-        if get_time() - started_at > _SLOW_SECONDS:
-            _logger.warning(
-                "the revocation of %s was slow: recording=%.2f s, closing=%.2f s, "
-                "acknowledgment=%.2f s, permit_count=%d, last_peer=%s",
-                value.target.scope,
-                recorded_at - started_at,
-                closed_at - recorded_at,
-                get_time() - closed_at,
-                len(covered),
-                progress.closer.last_peer,
-            )
+        if (running := self._invalidator.invalidate_dependency(invalidation)) is invalidation:
+            resources.tasks.start(request_deletions())
+        return running
 
 
 def _normalize_scope(scope: Scope) -> Scope:

@@ -83,6 +83,12 @@ class OlderAttempts:
         epoch = self._resources.hold.epoch
         return tuple(str(node) for item, node in sorted(self._unconfirmed_nodes) if item == epoch)
 
+    def describe_wait(self, peers: Iterable[str]) -> str:
+        return (
+            f"{', '.join(peers)} must confirm that the attempts from before the restore of "
+            f"{self._resources.member} have stopped"
+        )
+
     async def wait_until_closed(self) -> None:
         """Return once no permit from before the latest hold can be used. No timeout applies."""
         resources, hold = self._resources, self._resources.hold

@@ -21,7 +21,6 @@ async def change_roster(call: Call, body: RosterChange) -> RosterView:
     if not body.remove:
         return roster
     permits = await call.context.services.removals.close_permits(roster.version, body.remove)
-    await call.context.services.witnesses.publish()
     return replace(roster, unconfirmed_permits=permits)
 
 

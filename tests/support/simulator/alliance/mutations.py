@@ -43,9 +43,9 @@ MUTATIONS = {
         scenarios.revoke_during_execution,
         acknowledged_without_closing=[
             Edit(
-                "consent.invalidation.revocations:Revocations._acknowledge",
-                "select_covered(resources, permits,",
-                "select_covered(resources, [],",
+                "consent.invalidation.invalidator:Invalidator._record_change",
+                "select_permits(records,",
+                "select_permits([],",
             )
         ],
         holder_answers_without_stopping=[
@@ -135,7 +135,9 @@ MUTATIONS = {
     **group_mutations(
         scenarios.revoke_again_after_reinstatement,
         earlier_generation_not_covered=[
-            Edit("protocol.approving:is_covered", "generation <= revoked", "generation == revoked")
+            Edit(
+                "wire.dependencies:InvalidatedSet.contains_any", "generation <= ", "generation == "
+            )
         ],
     ),
     **group_mutations(

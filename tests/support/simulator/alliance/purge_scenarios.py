@@ -36,8 +36,8 @@ MUTATIONS = group_mutations(
     purge_during_execution,
     purge_closes_no_permit=[
         Edit(
-            "consent.invalidation.purges:Purges.stop_executions",
-            "self._may_read(permit, purged_ids)",
+            "consent.invalidation.dependents:DependentPermits.select_permits",
+            "self._may_read(item.attempt, invalidated)",
             "False",
         )
     ],

@@ -325,7 +325,7 @@ _HOLD = "consent.rollback.hold:Hold"
 _WITNESSES = "consent.rollback.witnesses:Witnesses"
 _OLDER = "consent.rollback.older_attempts:OlderAttempts"
 _CLOCK = "ledger.clock:MemberClock"
-_ACKNOWLEDGE = "consent.invalidation.revocations:Revocations._acknowledge"
+_ACKNOWLEDGE = "consent.invalidation.invalidator:Invalidator._acknowledge"
 
 MUTATIONS = {
     **group_mutations(
