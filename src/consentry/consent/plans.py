@@ -8,8 +8,10 @@ from msgspec.structs import replace
 
 from consentry.consent.refusals import create_unsafe_form_error
 from consentry.consent.resources import Resources
-from consentry.ir.plan import ColumnUsage, ContainedPlan, FormRequest, Plan
-from consentry.model.encoding import compute_digest, decode
+from consentry.contracts.draft_checks import DraftChecks
+from consentry.contracts.shapes import Shape, ShapePlan
+from consentry.ir.plan import ColumnUsage, ContainedPlan, FormRequest, Plan, PlanRequest
+from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.errors import InvalidContractError, OverloadedError
 from consentry.model.version import VERSION
 from consentry.protocol.containment import find_excess, find_new_uses
@@ -18,6 +20,7 @@ from consentry.runtime.priority import attribute_work
 from consentry.wire.contract import Contract
 
 _CACHE_SIZE = 512
+_DRAFT_CACHE_BYTES = 2 << 20
 _PLANS_PER_REQUESTER_MAX = 4  # At once, so that one member cannot fill the planners' queue
 _RECORD_BYTES_MAX = 1 << 20  # Each node derives a larger plan itself
 
@@ -26,6 +29,7 @@ class Plans:
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
         self._cache: LruCache[str, ContainedPlan] = LruCache(_CACHE_SIZE)  # By contract id
+        self._drafts: LruCache[str, ShapePlan] = LruCache(_DRAFT_CACHE_BYTES)  # By record key
         self._planning_slots: defaultdict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(_PLANS_PER_REQUESTER_MAX)
         )
@@ -79,18 +83,48 @@ class Plans:
             return contract
         return replace(contract, flows=replace(flows, column_usage=(*flows.column_usage, *added)))
 
+    async def plan_draft(self, request: PlanRequest) -> tuple[Plan, DraftChecks]:
+        """Also check the literals. Nothing is stored, since a draft may never be proposed."""
+        shape = Shape(request)
+        while True:
+            key = _get_record_key(shape)
+            shape_plan = self._drafts.get(key) or self._read_record(key)
+            if shape_plan is None or shape_plan.draft_checks_json is None:
+                engine = self._resources.engine
+                shape_plan = await engine.plan_shape(shape.request, has_draft_checks=True)
+                self._drafts.put(key, shape_plan, len(key) + len(encode(shape_plan)))
+            if shape.accept_plan(shape_plan):
+                return shape.create_plan(shape_plan), shape.create_draft_checks(shape_plan)
+
     async def _derive_plan(self, contract: Contract) -> Plan:
+        shape = Shape(contract.computation)
+        while True:
+            shape_plan = await self._get_shape_plan(shape, contract.requester)
+            if shape.accept_plan(shape_plan):
+                return shape.create_plan(shape_plan)
+
+    async def _get_shape_plan(self, shape: Shape, requester: str) -> ShapePlan:
         """The member's other nodes receive the plan, so that they start no planner for it."""
-        resources = self._resources
-        key = f"plan/{compute_digest((VERSION, contract.computation))}"
-        if (record := resources.ledger.get_local(key)) is not None:
-            return decode(record.value, Plan)
-        async with self._planning_slots[contract.requester]:
-            with attribute_work(contract.requester):
-                plan = await resources.engine.create_plan(contract.computation)
-        record = resources.create_record(key, plan)
-        if len(record.value) <= _RECORD_BYTES_MAX:
+        resources, key = self._resources, _get_record_key(shape)
+        if (shape_plan := self._read_record(key)) is not None:
+            return shape_plan
+        if (shape_plan := self._drafts.get(key)) is None:
+            async with self._planning_slots[requester]:
+                with attribute_work(requester):
+                    shape_plan = self._read_record(key) or await resources.engine.plan_shape(
+                        shape.request, has_draft_checks=False
+                    )
+        record = resources.create_record(key, shape_plan)
+        if len(record.value) <= _RECORD_BYTES_MAX and resources.ledger.get_local(key) is None:
             with suppress(OverloadedError):  # Without the record, a node only plans again.
-                resources.charge_records([contract.requester], [record])
+                resources.charge_records([requester], [record])
                 resources.ledger.publish([record])
-        return plan
+        return shape_plan
+
+    def _read_record(self, key: str) -> ShapePlan | None:
+        record = self._resources.ledger.get_local(key)
+        return None if record is None else decode(record.value, ShapePlan)
+
+
+def _get_record_key(shape: Shape) -> str:
+    return f"plan/{compute_digest((VERSION, shape.request))}"

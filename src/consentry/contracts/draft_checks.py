@@ -24,3 +24,4 @@ class DraftChecks(Struct, frozen=True):
     constants: tuple[ConstantCheck, ...]  # Those that depend on the values of parameters
     # Whether the result can depend on the order of columns, or on some that the SQL does not name
     has_unnamed_columns: bool
+    tables: list[tuple[str | None, str]]  # The (owner, table) pairs that the SQL names, sorted

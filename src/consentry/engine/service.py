@@ -5,7 +5,8 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any, TypeVar, cast
 
-from consentry.contracts.draft_checks import DraftChecks
+from consentry.contracts.draft_checks import ConstantCheck
+from consentry.contracts.shapes import ShapePlan, ShapeRequest
 from consentry.engine.memo import Memo
 from consentry.engine.planners import Planners
 from consentry.engine.workspace import AttemptWorkspace
@@ -115,13 +116,16 @@ class WorkerEngine:
     ) -> list[tuple[str | None, str]]:
         return list(await self._plan("find_tables", (queries,), list[tuple[str | None, str]]))
 
-    async def check_draft(self, request: PlanRequest, parameters: tuple[Parameter, ...]) -> bool:
-        checks: DraftChecks = await self._plan("find_draft_checks", (request,), DraftChecks)
-        if checks.constants:
-            names = {name for check in checks.constants for name in check.parameter_names}
+    async def plan_shape(self, shape: ShapeRequest, has_draft_checks: bool) -> ShapePlan:
+        shape_plan = await self._plan("plan_shape", (shape, has_draft_checks), ShapePlan)
+        return cast("ShapePlan", shape_plan)
+
+    async def check_constants(
+        self, checks: tuple[ConstantCheck, ...], parameters: tuple[Parameter, ...]
+    ) -> None:
+        if names := {name for check in checks for name in check.parameter_names}:
             used = [parameter for parameter in parameters if parameter.name.lower() in names]
-            await self._plan("run_checks", (checks.constants, used), None)
-        return checks.has_unnamed_columns
+            await self._plan("run_checks", (checks, used), None)
 
     async def create_plan(self, request: PlanRequest) -> Plan:
         return cast("Plan", await self._plan("create_plan", (request,), Plan))

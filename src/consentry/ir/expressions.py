@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from enum import IntEnum
-from itertools import islice
 from typing import Literal
 
 from msgspec import Struct
@@ -35,6 +34,8 @@ NORMALIZED_INTERVAL = "normalized_interval"
 
 # Bounds repeated substitution, which can double an expression's size at each level of a query.
 EXPRESSION_SIZE_MAX = 20_000
+# An IN list of up to this many literals adds nothing to a size, so its length affects no plan.
+LITERAL_LIST_LENGTH_MAX = 1000
 
 
 class UnsupportedError(Exception):
@@ -176,7 +177,19 @@ def substitute_columns(expression: Expression, columns: Sequence[Expression]) ->
 
 
 def exceeds_size(expression: Expression, node_count: int) -> bool:
-    return next(islice(iter_subexpressions(expression), node_count, None), None) is not None
+    stack = [expression]
+    while stack and node_count:
+        node_count -= 1
+        item = stack.pop()
+        values = item.children[1:] if item.name in ("IN", "NOT IN") else ()
+        has_literals = 0 < len(values) <= LITERAL_LIST_LENGTH_MAX and all(map(_is_literal, values))
+        stack += item.children[:1] if has_literals else item.children
+    return bool(stack)
+
+
+def _is_literal(expression: Expression) -> bool:
+    is_cast = expression.kind == "cast"
+    return _is_literal(expression.children[0]) if is_cast else expression.kind == "constant"
 
 
 def compute_depth(expression: Expression) -> int:

@@ -1,16 +1,23 @@
 """The planner's entry points. They share one DuckDB instance, so calls must not overlap."""
 
+from collections.abc import Iterable
+
+import msgspec
+
 from consentry.contracts.draft_checks import DraftChecks
 from consentry.contracts.parameters import get_python_value
+from consentry.contracts.shapes import ShapePlan, ShapeRequest
 from consentry.dialect.database import SESSION_SQL, SqlError, evaluate_expression
 from consentry.ir.plan import Column, Parameter, PlanRequest, TableSchema
+from consentry.model.errors import InvalidContractError
 from consentry.planner.distribution.planning import create_stage_plan, find_hash_keys
 from consentry.planner.frontend.binding import check_bound_values, report_sql_errors
 from consentry.planner.frontend.constants import check_literals, run_checks
 from consentry.planner.frontend.name_bindings import find_variable_binding
 from consentry.planner.frontend.postconditions import check_postconditions
 from consentry.planner.frontend.requests import analyze_request
-from consentry.planner.frontend.statements import find_table_reads
+from consentry.planner.frontend.sentinels import find_rejected_sentinels, list_constants
+from consentry.planner.frontend.statements import TableKey, find_table_reads
 from consentry.planner.frontend.validation import parse_select
 from consentry.planner.planning import create_plan, create_reuse_plan
 from consentry.planner.privacy.aggregation_violations import find_aggregation_violation
@@ -27,6 +34,7 @@ __all__ = [
     "find_hash_keys",
     "find_tables",
     "find_variable_binding",
+    "plan_shape",
     "run_checks",
     "warm_up",
 ]
@@ -38,7 +46,27 @@ def find_tables(queries: tuple[tuple[str, str], ...]) -> list[tuple[str | None, 
     for name, sql in queries:
         with report_sql_errors(name, sql):
             keys |= {key for _, key in find_table_reads(parse_select(sql))}
-    return sorted(keys, key=lambda key: (key[0] or "", key[1]))
+    return _sort_tables(keys)
+
+
+def _sort_tables(keys: Iterable[TableKey]) -> list[TableKey]:
+    return sorted(set(keys), key=lambda key: (key[0] or "", key[1]))
+
+
+def plan_shape(shape: ShapeRequest, has_draft_checks: bool) -> ShapePlan:
+    """Raises `InvalidContractError` only without sentinels, so that it quotes the author's SQL."""
+    request, kinds = shape.request, dict(zip(shape.sentinels, shape.kinds, strict=True))
+    try:
+        queries = analyze_request(request) if kinds else []
+        if rejected := frozenset().union(*(find_rejected_sentinels(q, kinds) for q in queries)):
+            return ShapePlan(rejected_sentinels=rejected)
+        checks_json = msgspec.json.encode(find_draft_checks(request)) if has_draft_checks else None
+        constants = frozenset().union(*map(list_constants, queries))
+        return ShapePlan(msgspec.json.encode(create_plan(request)), checks_json, constants)
+    except InvalidContractError:
+        if not kinds:
+            raise
+        return ShapePlan(rejected_sentinels=frozenset(kinds))
 
 
 def find_draft_checks(request: PlanRequest) -> DraftChecks:
@@ -48,6 +76,7 @@ def find_draft_checks(request: PlanRequest) -> DraftChecks:
     return DraftChecks(
         tuple(check for query in queries for check in check_literals(query, types)),
         any(query.statement.has_unnamed_columns for query in queries),
+        _sort_tables(key for query in queries for _, key in query.statement.reads),
     )
 
 

@@ -1,7 +1,8 @@
 """Turns an analyst's draft into a signed contract, using the owners' catalogs."""
 
 import asyncio
-from collections.abc import Callable, Sequence
+import re
+from collections.abc import Sequence
 
 from msgspec import structs
 
@@ -11,6 +12,7 @@ from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.messages import PrestartForkServer
 from consentry.consent.resources import Resources
 from consentry.contracts.column_types import unite_types
+from consentry.contracts.draft_checks import DraftChecks
 from consentry.contracts.parameters import create_parameters
 from consentry.contracts.table_rules import UNDETERMINED_TYPE
 from consentry.ir.plan import (
@@ -18,6 +20,7 @@ from consentry.ir.plan import (
     Column,
     GroupGuard,
     Parameter,
+    Plan,
     PlanRequest,
     TableSchema,
 )
@@ -29,7 +32,7 @@ from consentry.model.identity import User
 from consentry.policy.document import matches_member
 from consentry.runs.catalogs import Catalogs
 from consentry.runs.routing import ESCROW_AFFINITY, Router
-from consentry.runs.type_conflicts import check_draft
+from consentry.runs.type_conflicts import plan_draft
 from consentry.runtime.priority import attribute_work
 from consentry.transport.interface import Lane, Peer
 from consentry.wire.contract import CONTRACT_FORMAT_VERSION, Contract, ContractDraft, ReuseTerms
@@ -37,8 +40,9 @@ from consentry.wire.flows import create_flows
 from consentry.wire.storage import Catalog, PublishedTable
 
 _DEFAULT_ESCROW_COUNT = 4
+_QUALIFIED_NAME = re.compile(r"""--.*|'[^']*'|\b(\w++)"?\."?(\w+)""")
 
-_RequestFactory = Callable[[dict[str, Catalog]], PlanRequest]
+_TableName = tuple[str | None, str]  # The owner is None for `alliance.<table>`
 _StaleTables = dict[tuple[str, str], PublishedTable]  # By unreachable owner and table name
 
 
@@ -74,24 +78,24 @@ class Drafter:
         self._catalogs.prefetch_catalogs(members)
         self._prepare_nodes(draft.owners, (draft.escrows or candidates)[0])
         parameters = create_parameters(draft.parameters)
-        create_request = await self._parse_draft(draft, parameters)
+        table_names = None
         if not all(map(self._catalogs.has_catalog, draft.owners)):
-            resources.tasks.start(self._prefetch_plan(draft.owners, create_request))
+            table_names = await resources.engine.find_tables(_list_queries(draft))
+            resources.tasks.start(self._prefetch_plan(draft, parameters, table_names))
         catalogs = await self._catalogs.get_catalogs(members)
-
-        async def check_types_and_draft() -> bool:
-            owned = [catalogs[owner] for owner in draft.owners if owner in catalogs]
-            return await check_draft(resources.engine, create_request(catalogs), parameters, owned)
-
+        if table_names is None:
+            table_names = _guess_tables(draft, catalogs)
         try:
-            is_confirmation_needed = await check_types_and_draft()
+            computation, plan, checks = await self._plan(draft, parameters, table_names, catalogs)
+            is_confirmation_needed = checks.has_unnamed_columns or checks.tables != table_names
+            table_names = checks.tables
         except InvalidContractError:  # The cause may be a catalog whose invalidation was lost.
             is_confirmation_needed = True
+            table_names = await resources.engine.find_tables(_list_queries(draft))
         if is_confirmation_needed:
             catalogs |= await self._catalogs.confirm_catalogs(draft.owners, started_at)
-            await check_types_and_draft()
-        computation = create_request(catalogs)
-        flows = create_flows(await resources.engine.create_plan(computation))
+            computation, plan, _ = await self._plan(draft, parameters, table_names, catalogs)
+        flows = create_flows(plan)
         escrows = draft.escrows or await self._choose_escrows(draft, candidates, catalogs)
         now = resources.environment.get_time()
         contract = Contract(
@@ -140,37 +144,43 @@ class Drafter:
             hold_ids[name] = max(hold_ids[name], catalogs[name].hold_id)
         return {name: hold_id.nonce for name, hold_id in hold_ids.items() if hold_id.nonce}
 
-    async def _parse_draft(
-        self, draft: ContractDraft, parameters: Sequence[Parameter]
-    ) -> _RequestFactory:
-        """Return a function that completes the planner's request from the owners' catalogs."""
-        queries = (*([(RESULT_QUERY, draft.sql)] if draft.sql else []), *draft.inputs.items())
-        table_names = await self._resources.engine.find_tables(queries)
+    async def _plan(
+        self,
+        draft: ContractDraft,
+        parameters: tuple[Parameter, ...],
+        table_names: Sequence[_TableName],
+        catalogs: dict[str, Catalog],
+    ) -> tuple[PlanRequest, Plan, DraftChecks]:
+        # An unreachable owner refuses a contract without its limits, which rarely change.
+        stale_tables = {
+            (owner, table.name): table
+            for owner in draft.owners
+            if owner not in catalogs
+            for table in self._catalogs.get_invalidated_tables(owner)
+        }
+        schemas = (_create_schema(name, draft.owners, catalogs) for name in table_names)
+        request = PlanRequest(
+            _list_queries(draft),
+            tuple(_add_stale_subject(schema, stale_tables) for schema in schemas),
+            tuple((parameter.name, parameter.type) for parameter in parameters),
+            draft.reuse.save if draft.reuse else (),
+            draft.share_join_keys,
+            _create_guard(self._resources.member, draft, table_names, catalogs, stale_tables),
+        )
+        owned = [catalogs[owner] for owner in draft.owners if owner in catalogs]
+        plan, checks = await plan_draft(self._contracts.plans, request, owned)
+        await self._resources.engine.check_constants(checks.constants, parameters)
+        return request, plan, checks
 
-        def create_request(catalogs: dict[str, Catalog]) -> PlanRequest:
-            # An unreachable owner refuses a contract without its limits, which rarely change.
-            stale_tables = {
-                (owner, table.name): table
-                for owner in draft.owners
-                if owner not in catalogs
-                for table in self._catalogs.get_invalidated_tables(owner)
-            }
-            schemas = (_create_schema(name, draft.owners, catalogs) for name in table_names)
-            return PlanRequest(
-                queries,
-                tuple(_add_stale_subject(schema, stale_tables) for schema in schemas),
-                tuple((parameter.name, parameter.type) for parameter in parameters),
-                draft.reuse.save if draft.reuse else (),
-                draft.share_join_keys,
-                _create_guard(self._resources.member, draft, table_names, catalogs, stale_tables),
-            )
-
-        return create_request
-
-    async def _prefetch_plan(self, owners: Sequence[str], create_request: _RequestFactory) -> None:
+    async def _prefetch_plan(
+        self,
+        draft: ContractDraft,
+        parameters: tuple[Parameter, ...],
+        table_names: Sequence[_TableName],
+    ) -> None:
         """Fill the plan cache. The owners' schemas are usually equal, so it is then a hit."""
-        catalogs = await self._catalogs.get_first_catalogs(owners)
-        await self._resources.engine.create_plan(create_request(catalogs))
+        catalogs = await self._catalogs.get_first_catalogs(draft.owners)
+        await self._plan(draft, parameters, table_names, catalogs)
 
     def _prepare_nodes(self, owners: Sequence[str], escrow: str) -> None:
         """Start now what the run would otherwise wait for. See journal/cold-members.md."""
@@ -241,6 +251,22 @@ class Drafter:
         return tuple(escrows or unreachable[:_DEFAULT_ESCROW_COUNT] or candidates[:1])
 
 
+def _list_queries(draft: ContractDraft) -> tuple[tuple[str, str], ...]:
+    return (*([(RESULT_QUERY, draft.sql)] if draft.sql else []), *draft.inputs.items())
+
+
+def _guess_tables(draft: ContractDraft, catalogs: dict[str, Catalog]) -> list[_TableName]:
+    """Return what `Engine.find_tables` probably would, without a call. The planner verifies it."""
+    names = {
+        (None if schema == "alliance" else schema, name)
+        for _, sql in _list_queries(draft)
+        for schema, name in set(_QUALIFIED_NAME.findall(sql.lower()))
+        for owner in catalogs.keys() & draft.owners
+        if schema in ("alliance", owner) and any(t.name == name for t in catalogs[owner].tables)
+    }
+    return sorted(names, key=lambda name: (name[0] or "", name[1]))
+
+
 def _create_reuse_terms(draft: ContractDraft, recipients: tuple[str, ...]) -> ReuseTerms | None:
     if draft.reuse is None:
         return None
@@ -254,7 +280,7 @@ def _create_reuse_terms(draft: ContractDraft, recipients: tuple[str, ...]) -> Re
 def _create_guard(
     requester: str,
     draft: ContractDraft,
-    table_names: Sequence[tuple[str | None, str]],
+    table_names: Sequence[_TableName],
     catalogs: dict[str, Catalog],
     stale_tables: _StaleTables,
 ) -> GroupGuard | None:
@@ -299,13 +325,13 @@ def _find_table(catalog: Catalog, name: str) -> PublishedTable:
 
 
 def _unite_column(column: Column, other_types: set[str]) -> Column:
-    """Types that cannot be united leave any of them, and `check_draft` refuses to read it."""
+    """Types that cannot be united leave any of them, and `plan_draft` refuses to read it."""
     types = {column.type, *other_types}
     return Column(column.name, unite_types(types) or min(types - {UNDETERMINED_TYPE}))
 
 
 def _create_schema(
-    name: tuple[str | None, str], owners: Sequence[str], catalogs: dict[str, Catalog]
+    name: _TableName, owners: Sequence[str], catalogs: dict[str, Catalog]
 ) -> TableSchema:
     """Return an owner's table, or for `alliance.<table>` the columns that all owners have.
 

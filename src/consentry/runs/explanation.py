@@ -9,6 +9,7 @@ from consentry.contracts.description import describe_flows, summarize_contract
 from consentry.contracts.hashes import get_function_hash, get_template_hash
 from consentry.contracts.suggestions import suggest_reductions
 from consentry.escrow.messages import PreviewReuse
+from consentry.ir.plan import Plan
 from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.runs.routing import ESCROW_AFFINITY
 from consentry.runtime.tasks import gather_or_cancel
@@ -18,7 +19,7 @@ from consentry.wire.views import ExpectedDecision, Explanation
 _PREVIEW_TIMEOUT_SECONDS = 3.0
 
 
-async def explain_contract(resources: Resources, entry: SignedContract) -> Explanation:
+async def explain_contract(resources: Resources, entry: SignedContract, plan: Plan) -> Explanation:
     contract, member = entry.contract, resources.member
     own = await _preview_decision(resources, entry, member)
 
@@ -58,9 +59,7 @@ async def explain_contract(resources: Resources, entry: SignedContract) -> Expla
         template_hash=get_template_hash(contract),
         function_hash=get_function_hash(contract),
         reused_intermediates=reused,
-        suggestions=suggest_reductions(
-            contract, await resources.engine.create_plan(contract.computation)
-        ),
+        suggestions=suggest_reductions(contract, plan),
     )
 
 

@@ -4,24 +4,21 @@ import re
 from collections.abc import Iterator, Mapping, Sequence
 from itertools import combinations
 
+from consentry.consent.plans import Plans
 from consentry.contracts.column_types import list_read_columns, unite_types
-from consentry.ir.plan import Parameter, PlanRequest
+from consentry.contracts.draft_checks import DraftChecks
+from consentry.ir.plan import Plan, PlanRequest
 from consentry.model.errors import InvalidContractError
 from consentry.wire.storage import Catalog
-from consentry.workers.interface import Engine
 
 
-async def check_draft(
-    engine: Engine,
-    request: PlanRequest,
-    parameters: tuple[Parameter, ...],
-    catalogs: Sequence[Catalog],
-) -> bool:
-    """Like `Engine.check_draft`. `catalogs` are those of the owners."""
+async def plan_draft(
+    plans: Plans, request: PlanRequest, catalogs: Sequence[Catalog]
+) -> tuple[Plan, DraftChecks]:
+    """Like `Plans.plan_draft`. `catalogs` are those of the owners."""
     conflicts = dict(_iter_conflicts(request, catalogs))
     try:
-        is_confirmation_needed = await engine.check_draft(request, parameters)
-        plan = await engine.create_plan(request) if conflicts else None
+        plan, checks = await plans.plan_draft(request)
     except InvalidContractError as error:
         # Such a column was bound with one owner's type, which may be the cause of the error.
         sql = "\n".join(sql for _, sql in request.queries)
@@ -30,9 +27,9 @@ async def check_draft(
                 raise InvalidContractError(f"{error}\nNote that {message}") from None
         raise
     for (table, column), message in conflicts.items():
-        if plan is not None and column in list_read_columns(plan, None, table):
+        if column in list_read_columns(plan, None, table):
             raise InvalidContractError(message)
-    return is_confirmation_needed
+    return plan, checks
 
 
 def _iter_conflicts(

@@ -6,6 +6,8 @@ from typing import Protocol, TypeVar
 
 from msgspec import Struct
 
+from consentry.contracts.draft_checks import ConstantCheck
+from consentry.contracts.shapes import ShapePlan, ShapeRequest
 from consentry.ir.plan import (
     Column,
     FormRequest,
@@ -298,11 +300,13 @@ class Engine(Protocol):
     ) -> list[tuple[str | None, str]]:
         """Return the (owner, table) pairs that `queries` name, in lower case. Memoized."""
 
-    async def check_draft(self, request: PlanRequest, parameters: tuple[Parameter, ...]) -> bool:
-        """Raise `InvalidContractError` for invalid SQL, or an invalid or ambiguous constant.
+    async def plan_shape(self, shape: ShapeRequest, has_draft_checks: bool) -> ShapePlan:
+        """Raises `InvalidContractError`, with `has_draft_checks` also for a literal. Memoized."""
 
-        Returns whether the result depends on columns that the SQL does not name. Memoized.
-        """
+    async def check_constants(
+        self, checks: tuple[ConstantCheck, ...], parameters: tuple[Parameter, ...]
+    ) -> None:
+        """Raise `InvalidContractError` for an invalid or ambiguous constant. Memoized."""
 
     async def create_plan(self, request: PlanRequest) -> Plan:
         """Raises `InvalidContractError`. Memoized."""

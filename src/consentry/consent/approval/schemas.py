@@ -9,6 +9,7 @@ from itertools import zip_longest
 from msgspec.structs import replace
 
 from consentry.consent.messages import InvalidateCatalog
+from consentry.consent.plans import Plans
 from consentry.consent.resources import Resources
 from consentry.contracts.column_types import is_widening, list_read_columns
 from consentry.contracts.table_rules import UNDETERMINED_TYPE
@@ -118,7 +119,7 @@ async def check_catalog_is_current(
             plan = await resources.engine.create_plan(replace(computation, tables=schemas))
             if _summarize_plan(plan) == _summarize_plan(contract.flows) and not (
                 any(map(partial(_has_moved_column, member, contract), computation.tables, schemas))
-                and await resources.engine.check_draft(computation, contract.parameters)
+                and await _has_unnamed_columns(resources, computation)
             ):
                 return
     raise RefusedError(
@@ -127,6 +128,11 @@ async def check_catalog_is_current(
         f"the columns of a table of {member} differ from those that the contract was planned "
         "with, which changes the meaning of its SQL. Submit it again.",
     )
+
+
+async def _has_unnamed_columns(resources: Resources, computation: PlanRequest) -> bool:
+    _, checks = await Plans(resources).plan_draft(computation)
+    return checks.has_unnamed_columns
 
 
 async def find_rebound_column(resources: Resources, contract: Contract) -> str | None:

@@ -6,8 +6,11 @@ import zlib
 from collections import defaultdict
 from dataclasses import replace
 
+import msgspec
 from msgspec import structs
 
+from consentry.contracts.draft_checks import DraftChecks
+from consentry.contracts.shapes import ShapePlan
 from consentry.model.errors import (
     InvalidContractError,
     RefusalReason,
@@ -228,8 +231,15 @@ class FakeEngine:
     async def find_tables(self, queries):
         return planner.find_tables(queries)
 
-    async def check_draft(self, request, parameters):
-        return False
+    async def plan_shape(self, shape, has_draft_checks):
+        if shape.sentinels:
+            return ShapePlan(rejected_sentinels=frozenset(shape.sentinels))
+        checks = DraftChecks((), False, [(item.owner, item.table) for item in shape.request.tables])
+        plan = await self.create_plan(shape.request)
+        return ShapePlan(msgspec.json.encode(plan), msgspec.json.encode(checks))
+
+    async def check_constants(self, checks, parameters):
+        """The simulated planner finds no constant."""
 
     async def create_plan(self, request):
         return planner.create_plan(request)
