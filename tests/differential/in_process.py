@@ -38,13 +38,15 @@ from tests.differential.flows import Flow, Run
 from tests.differential.reference import is_value_error
 from tests.differential.stages import StageRunner
 from tests.support.engine import create_part_files, describe_part
+from tests.support.planner.shapes import ShapeCache
 from tests.support.planner.stage_execution import plan_stages
 from tests.support.thresholds import override_thresholds
 
 _MEMORY_BYTES = 1 << 30
 _FRAGMENT_BYTE_COUNTS = ([1 << 34], [1 << 34, 1 << 29, 1 << 22, 1 << 10])  # One list per plan
 # A node memoizes these too.
-_find_tables, _create_plan = lru_cache(api.find_tables), lru_cache(api.create_plan)
+_find_tables = lru_cache(api.find_tables)
+_create_plan = lru_cache(lambda request: ShapeCache().plan_request(request)[0])
 
 
 class InProcessTarget:

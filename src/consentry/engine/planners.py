@@ -29,6 +29,7 @@ class Planners:
         self.quick_lane = PrioritySemaphore(_WORKERS_PER_LANE)
         self.slow_lane = PrioritySemaphore(_WORKERS_PER_LANE)
         self._call_counts: Counter[str] = Counter()  # By requester
+        self.total_counts: Counter[str] = Counter()  # By function
 
     async def call(self, function: str, arguments: tuple[object, ...], result_type: Any) -> Any:
         """A call that turns out to be slow changes lanes, or restarts once that lane has room."""
@@ -39,6 +40,7 @@ class Planners:
             raise OverloadedError(f"{_CALL_COUNT_MAX} calls are waiting for a planner")
         priority = Priority(requester, own_count)  # So every requester's first call goes first
         self._call_counts[requester] += 1
+        self.total_counts[function.partition(":")[2]] += 1
         lane, failure_count = self.quick_lane, 0
         try:
             while failure_count < WORKER_FAILURE_COUNT_MAX:

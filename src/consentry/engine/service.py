@@ -93,6 +93,9 @@ class WorkerEngine:
     def get_scan_cache_hit_count(self) -> int:
         return self._scanners.cache.hit_count
 
+    def get_planner_call_counts(self) -> dict[str, int]:
+        return self._planners.total_counts
+
     def get_queues(self) -> dict[str, PrioritySemaphore]:
         return {
             "planners": self._planners.quick_lane,

@@ -49,6 +49,12 @@ class _WorkCollector(Collector):
         )
         for labels, count in self._context.transport.get_call_counts().items():
             calls.add_metric(labels, count)
+        planner_calls = CounterMetricFamily(
+            "consentry_planner_calls", "Calls of planner workers.", labels=["function"]
+        )
+        for function, count in self._context.engine.get_planner_call_counts().items():
+            planner_calls.add_metric([function], count)
+        yield planner_calls
         final_jobs = CounterMetricFamily(
             "consentry_final_jobs",
             "Jobs started to compute a result, including repetitions.",

@@ -4,15 +4,15 @@ import pytest
 
 from tests.support.planner.execution import Alliance
 
-STAYS_IN_ESCROW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="conservative plan")
-
 
 @pytest.mark.parametrize(
-    "condition", ["$ids = []", pytest.param("len($ids) = 0", marks=STAYS_IN_ESCROW)]
+    "condition", ["$ids = []", "len($ids) = 0", "NOT length($ids) > 0", "NOT LEN($ids) <> 0"]
 )
-def test_optional_list_filter_releases_only_the_matching_rows(condition):
+@pytest.mark.parametrize(("ids", "expected_row_count"), [([1, 2], 2), ([], 40), ([None], 0)])
+def test_optional_list_filter_releases_only_the_matching_rows(condition, ids, expected_row_count):
     alliance = Alliance(["bank"], "CREATE TABLE bank.accounts AS FROM range(40) t(id)")
-    values = {"ids": [1, 2]}
-    plan = alliance.plan(f"SELECT id FROM bank.accounts WHERE {condition} OR id IN $ids", values)
+    sql, values = f"SELECT id FROM bank.accounts WHERE {condition} OR id IN $ids", {"ids": ids}
+    plan = alliance.plan(sql, values)
     (fragment,) = plan.fragments
-    assert alliance.release(fragment, "bank", values).num_rows == 2
+    assert alliance.release(fragment, "bank", values).num_rows == expected_row_count
+    assert alliance.assert_matches_pooled(plan, sql, values) == expected_row_count

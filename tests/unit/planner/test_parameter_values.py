@@ -2,14 +2,16 @@
 
 import datetime
 from decimal import Decimal
+from itertools import product
 
 import pytest
 
 from consentry.contracts import parameters
 from consentry.contracts.parameters import create_parameters
-from consentry.ir.plan import Parameter
+from consentry.ir.plan import Column, Parameter, PlanRequest, TableSchema
 from consentry.model.errors import InvalidContractError
 from consentry.planner import api
+from consentry.planner.frontend.requests import analyze_request
 from tests.support.planner.stage_execution import plan_stages
 from tests.unit.planner.test_constants import check_draft
 
@@ -252,3 +254,46 @@ def test_folded_cast_whose_type_depends_on_a_value_has_the_conservative_plan(all
     plan = alliance.plan(sql, values := VALUES | {"rate": 0.25})
     assert all("output" in usage.uses for usage in plan.column_usage)
     assert alliance.assert_matches_pooled(plan, sql, values) > 0
+
+
+@pytest.mark.parametrize(
+    "item",
+    [
+        *("x * $p", "$p + x", "x - -$p * 2", "x + $p * INTERVAL 1 DAY", "x >= $p AS flag"),
+        *("x IN $p", "$p IN x", "x LIKE $p", "x NOT ILIKE $p", "starts_with(x, $p)"),
+        *("sum($p) * 2, avg($p), min($p), max(x + $p)", "count(*) FILTER (x > $p), count($p)"),
+    ],
+)
+def test_parameter_that_needs_no_check_would_pass_it(item):
+    types = "TINYINT UBIGINT DECIMAL(4,1) FLOAT DATE TIMESTAMPTZ VARCHAR UUID INTEGER[]".split()  # noqa: SIM905
+    values = [0, -5, 2**40, 1.5, "5", "", *map(VALUES.get, ("rate", "day", "ids", "kinds", "none"))]
+    checked_count = 0
+    for type_name, value in product(types, values):
+        (parameter,) = create_parameters({"p": value})
+        table = TableSchema(None, "t", (Column("x", type_name),))
+        queries = (("sql", f"SELECT {item} FROM alliance.t"),)
+        request = PlanRequest(queries, (table,), (("p", parameter.type),))
+        try:
+            api.run_checks(api.find_draft_checks(request).constants, [parameter])
+        except InvalidContractError:
+            continue
+        (query,) = analyze_request(request)
+        assert not query.statement.parameters.argument_types
+        query.statement.parameters.argument_types = {"p": parameter.type}
+        api.check_parameter_values(request, (parameter,))
+        checked_count += bool(query.bound.checked_parameters)
+        analyze_request.cache_clear()
+    assert checked_count
+
+
+@pytest.mark.parametrize(
+    "items",
+    [
+        "amount * CASE WHEN $n = 4711 THEN NULL ELSE 2 END",
+        "$n + 1 AS digits, round(amount::DOUBLE, digits)",
+        "$n + 1 AS number, number.abs()",
+    ],
+)
+def test_parameter_that_the_binder_may_inspect_is_checked(alliance, items):
+    (query,) = analyze_request(alliance.create_request(f"SELECT {items} {PAYMENTS}", {"n": 2}))
+    assert query.statement.parameters.argument_types == {"n": "INTEGER"}

@@ -1,6 +1,7 @@
 """Gives each use of a parameter its declared type, without depending on its value."""
 
 from collections.abc import Collection, Iterator, Mapping, Sequence
+from copy import deepcopy
 from functools import cached_property, partial
 
 from consentry.dialect.bound_expressions import PARAMETER_SUFFIX
@@ -19,6 +20,11 @@ from consentry.planner.frontend.validation import get_position
 SAMPLE_PREFIX = f"{RESERVED_PREFIX}_sample_"
 # The first is valid as a date, a format or a pattern, and the others as the options of a pattern.
 TEXT_SAMPLES = ("2000-01-01", "i", "c")
+# DuckDB binds these without reading the value of an argument. `x IN $list` calls `contains`.
+_PREDICATES = ("contains", "~~", "!~~", "~~*", "!~~*", "starts_with")
+_ARITHMETIC_OPERATORS = ("+", "-", "*")
+_AGGREGATES = ("count", "count_star", "sum", "avg", "min", "max")
+_LENGTH_FUNCTIONS = ("len", "length", "array_length")
 
 
 class ParameterUses:
@@ -120,11 +126,17 @@ class ParameterUses:
 
     @cached_property
     def argument_types(self) -> dict[str, str]:
-        """By name: the parameters that can reach a function's argument, also through an alias."""
-        enclosing = iter_nodes(self._root if self.nodes else (), _can_be_argument)
+        """By name: the parameters whose values the binder may inspect, also through an alias."""
+        if not self.nodes:
+            return {}
+        names = _list_referenced_names(self._root)
+
+        def can_be_inspected(node: Json) -> bool:
+            return "class" in node and (node["alias"].lower() in names or not _binds_by_types(node))
+
         return {
             parameter["identifier"].lower(): type_name
-            for node in filter(_can_be_argument, enclosing)
+            for node in filter(can_be_inspected, iter_nodes(self._root, can_be_inspected))
             for parameter in _find_parameters(node)
             if (type_name := self.get_type(parameter)) != NULL_TYPE
         }
@@ -166,6 +178,18 @@ class ParameterUses:
         return contexts
 
 
+def rewrite_empty_list_tests(root: Json, types: Mapping[str, str]) -> None:
+    """Write `len($list) = 0` as `$list = []`, since DuckDB binds `len` only with the value."""
+    for node in iter_nodes(root if any(name.endswith("[]") for name in types.values()) else ()):
+        match node:
+            case {
+                "type": "COMPARE_EQUAL" | "COMPARE_NOTEQUAL" | "COMPARE_GREATERTHAN",
+                "left": {"arguments": [{"expression": {"identifier": name} as parameter}]} as call,
+                "right": {"literal": {"kind": "INTEGER", "text": "0"}},
+            } if _is_call(call, _LENGTH_FUNCTIONS) and types.get(name.lower(), "").endswith("[]"):
+                node.update(left=parameter, right=deepcopy(parse_expression("[]")))
+
+
 def _find_parameters(root: Json) -> list[Json]:
     return [node for node in iter_nodes(root) if node.get("class") == "PARAMETER"]
 
@@ -183,16 +207,42 @@ def _get_operands(node: Json) -> list[Json]:
     return []
 
 
-def _can_be_argument(node: Json) -> bool:
-    """Return whether the binder may pass `node`, or a part of it, to a function."""
-    return "class" in node and (bool(node["alias"]) or not _is_logical_operator(node))
+def _list_referenced_names(root: Json) -> set[str]:
+    """Return the parts of column references, except of those that are a whole sort key."""
+    return {
+        name.lower()
+        for node in iter_nodes(root, _is_column_sort_key)
+        for name in (*node.get("column_names", ()), node.get("schema", ""), node.get("catalog", ""))
+        if name  # In `x.round(2)`, the column is the call's schema
+    }
 
 
-def _is_logical_operator(node: Json) -> bool:
+def _is_column_sort_key(node: Json) -> bool:
+    return "null_order" in node and len(node["expression"].get("column_names", ())) == 1
+
+
+def _binds_by_types(node: Json) -> bool:
     """Return whether the types of its operands alone determine how `node` binds."""
+    if _is_call(node, _ARITHMETIC_OPERATORS):
+        # The binder replaces the call by NULL, of any type, if it finds an operand to be NULL.
+        return all(
+            operand["class"] == "PARAMETER"
+            or _is_call(operand, (*_ARITHMETIC_OPERATORS, *_AGGREGATES))
+            or not contains_class(operand, "PARAMETER")
+            for operand in (argument["expression"] for argument in node["arguments"])
+        )
     classes = ("PARAMETER", "COMPARISON", "BETWEEN", "CONJUNCTION", "CAST", "CASE", "SUBQUERY")
     types = ("COMPARE_IN", "COMPARE_NOT_IN", "OPERATOR_NOT", "OPERATOR_IS_NULL")
-    return node["class"] in classes or node["type"] in types
+    return (
+        node["class"] in classes
+        or node["type"] in types
+        or _is_call(node, _PREDICATES)
+        or (_is_call(node, _AGGREGATES) and len(node["arguments"]) < 2)
+    )
+
+
+def _is_call(node: Json, names: Collection[str]) -> bool:
+    return node["class"] == "FUNCTION" and ".".join(node["qualified_name"]["path"]).lower() in names
 
 
 def list_sample_texts(type_name: str) -> tuple[str, str]:

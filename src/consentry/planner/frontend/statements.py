@@ -26,7 +26,7 @@ from consentry.dialect.syntax import (
 )
 from consentry.planner.frontend.bitstring_counts import rewrite_bitstring_counts
 from consentry.planner.frontend.nulls_last_calls import rewrite_nulls_last_calls
-from consentry.planner.frontend.parameters import ParameterUses
+from consentry.planner.frontend.parameters import ParameterUses, rewrite_empty_list_tests
 from consentry.planner.frontend.validation import get_position
 
 ALLIANCE_SCHEMA = "alliance"
@@ -151,6 +151,7 @@ def create_statement(
     for call in system_calls:
         call.update(catalog="", schema="", qualified_name={"path": [call["function_name"]]})
     _assign_aliases(root, reads, qualified_columns, column_names)
+    rewrite_empty_list_tests(root, parameter_types)
     _share_grouping_subqueries(root)
     reads = list({id(node): (node, key) for node, key in find_table_reads(root)}.values())
     conjuncts = list({id(node): node for node in _find_conjuncts(root)}.values())
