@@ -15,6 +15,7 @@ ESCROW = "bank_05"
 SQL = """
 SELECT channel, count(*) FILTER (amount > $high) AS high_count, sum(amount) AS total
 FROM alliance.transactions WHERE amount >= $low AND channel NOT IN $channels GROUP BY channel
+ORDER BY channel
 """
 VALUES = [
     {"low": 20, "high": 900, "channels": ["card", "cash"]},

@@ -234,7 +234,7 @@ class FakeEngine:
     async def plan_shape(self, shape, has_draft_checks):
         if shape.sentinels:
             return ShapePlan(rejected_sentinels=frozenset(shape.sentinels))
-        checks = DraftChecks((), False, [(item.owner, item.table) for item in shape.request.tables])
+        checks = DraftChecks((), False, planner.find_tables(shape.request.queries))
         plan = await self.create_plan(shape.request)
         return ShapePlan(msgspec.json.encode(plan), msgspec.json.encode(checks))
 
