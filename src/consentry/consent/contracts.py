@@ -1,5 +1,6 @@
 """Verification and lookup of signed contracts."""
 
+import re
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -29,6 +30,10 @@ class SignedContract:
     contract_id: str
     contract: Contract
     signed: Signed
+
+
+def is_contract_id(text: str) -> bool:
+    return re.fullmatch("[0-9a-f]{64}", text) is not None
 
 
 def get_contract_key(contract_id: str) -> str:

@@ -1,6 +1,6 @@
 """Peer requests of the consent protocol."""
 
-from typing import Annotated, ClassVar
+from typing import Annotated, ClassVar, Literal
 
 from msgspec import Meta, Struct
 
@@ -11,6 +11,7 @@ from consentry.model.identity import NodeId
 from consentry.transport.interface import Lane, Request
 from consentry.wire.api import PAGE_SIZE_MAX
 from consentry.wire.consent import Attempt, FenceReceipt
+from consentry.wire.dependencies import Dependency
 from consentry.wire.records import PermitSet
 from consentry.wire.runs import ResultReference
 from consentry.wire.signing import Signed
@@ -320,19 +321,25 @@ class Ping(Request[None], frozen=True):
     tag = "Ping"
 
 
-class DeleteDerivedData(Request[tuple[Signed, ...]], frozen=True):
-    """Approver to escrow, after a revocation. Returns each `DeletionReceipt` issued so far."""
+class DeleteDerivedData(Request[int], frozen=True):
+    """Approver to escrow. Deletes what depends on these, and returns the number of saved steps.
+
+    A contract also covers the objects that are stored later.
+    """
 
     tag = "DeleteDerivedData"
-    contract_ids: tuple[Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")], ...]
-    # Only these of the contracts' objects. None also covers those that are stored later.
-    object_ids: tuple[str, ...] | None = None
+    dependencies: tuple[Dependency, ...]
 
 
-class ListStoredContracts(Request[tuple[str, ...]], frozen=True):
-    """Approver to escrow. Returns the ids of its contracts that are behind a stored object."""
+# Every object, or the caller's retained inputs by a majority or by one replica that may be stale
+ObjectCoverage = Literal["all", "retained", "known_retained"]
 
-    tag = "ListStoredContracts"
+
+class ListDependencies(Request[list[Dependency]], frozen=True):
+    """Approver to escrow. Returns what it can invalidate, and a stored object depends on."""
+
+    tag = "ListDependencies"
+    coverage: ObjectCoverage
 
 
 class ListHoldings(Request[tuple[Holding, ...]], frozen=True):
@@ -342,12 +349,4 @@ class ListHoldings(Request[tuple[Holding, ...]], frozen=True):
     cursor: tuple[float, str] | None
     limit: Annotated[int, Meta(ge=1, le=PAGE_SIZE_MAX)]
     snapshot_ids: tuple[str, ...] | None = None  # Only those that derive from one of these
-    owner_time: float | None = None  # A step or cell is omitted only if both times expire it
-
-
-class DeleteSavedSteps(Request[int], frozen=True):
-    """Owner to escrow, after it has purged snapshots of `table`. Returns the number deleted."""
-
-    tag = "DeleteSavedSteps"
-    table: str
-    snapshot_ids: tuple[str, ...]
+    owner_time: float | None = None  # A step or input is omitted only if both times expire it

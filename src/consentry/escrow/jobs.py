@@ -23,10 +23,10 @@ from consentry.escrow.messages import ExecuteRun
 from consentry.escrow.stages.coordination import compute_stages
 from consentry.escrow.stages.layout import ExecutionLayout, create_layout
 from consentry.escrow.stages.sessions import Sessions
+from consentry.escrow.store.object_store import ObjectStore
 from consentry.escrow.store.objects import StoredResult, check_retention
 from consentry.escrow.store.saved_steps import Reuse, SavedSteps
 from consentry.escrow.store.step_access import StepAccess
-from consentry.escrow.store.step_deletions import StepDeletions
 from consentry.escrow.store.step_pieces import StepPieces
 from consentry.ir.plan import Plan
 from consentry.ledger.interface import Record
@@ -62,7 +62,7 @@ class Jobs:
         sessions: Sessions,
         saved_steps: SavedSteps,
         pieces: StepPieces,
-        deletions: StepDeletions,
+        store: ObjectStore,
     ) -> None:
         self._resources = resources
         self._contracts = contracts
@@ -72,7 +72,7 @@ class Jobs:
         self._sessions = sessions
         self._saved_steps = saved_steps
         self._pieces = pieces
-        self._deletions = deletions
+        self._store = store
 
     async def compute_result(
         self, entry: SignedContract, request: ExecuteRun, reuse: Reuse | None, history: RunHistory
@@ -85,7 +85,7 @@ class Jobs:
                 raise UnavailableError(str(error)) from None
             _logger.warning("cannot reuse a step: %s", error, extra={"run_id": request.run_id})
             if isinstance(error, DamagedStepError):
-                self._resources.tasks.start(self._deletions.delete_steps(reuse.sources))
+                self._resources.tasks.start(self._store.evict_objects(reuse.sources))
         except RefusedError as error:
             # A plan over saved steps evaluates the query's expressions in another order.
             if reuse is None or not is_data_failure(error):
@@ -93,7 +93,7 @@ class Jobs:
             _logger.warning("cannot reuse a step: %s", error, extra={"run_id": request.run_id})
         finally:
             if entry.contract.reuse is not None:  # For the pieces of a failed attempt
-                self._deletions.start_sweep()
+                self._store.start_sweep()
         return await self.compute_result(entry, request, None, history)
 
     async def _try_stages(
@@ -269,6 +269,7 @@ class Jobs:
             snapshots=snapshots,
             origins=reuse.origins if reuse else (),
             expires_at=contract.expires_at,
+            requester=format_requester(contract),
             run_id=attempt.run_id,
             conditions=job.conditions,
             row_count=output.row_count,

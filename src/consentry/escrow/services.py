@@ -15,11 +15,10 @@ from consentry.escrow.jobs import Jobs
 from consentry.escrow.load_reports import LoadReports
 from consentry.escrow.results import ResultSender
 from consentry.escrow.stages.sessions import Sessions
-from consentry.escrow.store.deletion_reporter import DeletionReporter
-from consentry.escrow.store.retained_inputs import RetainedInputs
-from consentry.escrow.store.retention import Retention
+from consentry.escrow.store.object_store import ObjectStore
+from consentry.escrow.store.objects import RETAINED_GROUP, SAVED_STEP_GROUP
+from consentry.escrow.store.requests import StoreRequests
 from consentry.escrow.store.saved_steps import SavedSteps
-from consentry.escrow.store.step_deletions import StepDeletions
 from consentry.escrow.store.step_pieces import StepPieces
 
 
@@ -34,16 +33,15 @@ def start_escrow(
 ) -> None:
     cancellations = Cancellations(resources)
     runner = AttemptRunner(resources, contracts, attempts)
-    retained = RetainedInputs(resources)
     key_sender = KeySender(resources, releases)
     stager = Stager(resources, attempts, key_sender, admission.partition_bytes)
-    saved_steps, pieces = SavedSteps(resources, contracts.plans), StepPieces(resources)
-    reporter = DeletionReporter(resources)
-    deletions = StepDeletions(resources, saved_steps, pieces, reporter, limits.saved_step_bytes)
-    retention = Retention(resources, pieces, deletions, reporter)
+    pieces = StepPieces(resources)
+    quota_bytes = {SAVED_STEP_GROUP: limits.saved_step_bytes, RETAINED_GROUP: limits.retained_bytes}
+    store = ObjectStore(resources, pieces, quota_bytes)
+    saved_steps = SavedSteps(resources, contracts.plans, store)
     sessions = Sessions(resources, contracts, attempts, admission, cancellations, runner, pieces)
     jobs = Jobs(
-        resources, contracts, admission, runner, stager, sessions, saved_steps, pieces, deletions
+        resources, contracts, admission, runner, stager, sessions, saved_steps, pieces, store
     )
     executions = Executions(resources, contracts, policies, cancellations, jobs, saved_steps)
     executions.start()
@@ -51,9 +49,6 @@ def start_escrow(
     cancellations.start()
     sessions.start()
     ResultSender(resources, attempts, releases).start()
-    saved_steps.start()
     pieces.start()
-    reporter.start()
-    deletions.start()
-    retention.start()
-    retained.start()
+    store.start()
+    StoreRequests(resources, store).start()

@@ -20,7 +20,6 @@ from consentry.consent.invalidation.invalidator import Invalidator
 from consentry.consent.invalidation.purges import Purges
 from consentry.consent.invalidation.reconciliation import Reconciliation
 from consentry.consent.invalidation.removals import Removals
-from consentry.consent.invalidation.retained_inputs import RetentionTerms
 from consentry.consent.invalidation.revocations import Revocations
 from consentry.consent.permits.attempts import Attempts
 from consentry.consent.permits.issued import IssuedPermits
@@ -85,7 +84,7 @@ class Services:
         validity = Validity(resources, contracts, self.policies, decisions)
         self.reviews = Reviews(resources, contracts, decisions, validity)
         self.holdings = Holdings(resources)
-        terms = RetentionTerms(resources, self.policies, self.holdings)
+        reconciliation = Reconciliation(resources, contracts, self.policies, self.holdings)
         coverage = Coverage(resources, contracts, self.policies)
         self.policy_previews = PolicyPreviews(
             resources, contracts, self.policies, decisions, coverage, validity
@@ -96,7 +95,7 @@ class Services:
             resources, contracts, open_permits, older_attempts, self.witnesses
         )
         purges = Purges(resources, invalidator)
-        self.erasures = Erasures(resources, terms, purges)
+        self.erasures = Erasures(resources, reconciliation, purges)
         self.removals = Removals(resources, invalidator, attempts, releases)
         self.hold = HoldConfirmations(resources, self.policies, older_attempts, self.witnesses)
         self.revocations = Revocations(
@@ -137,9 +136,8 @@ class Services:
             self.gateway.start,
             validity.start,
             self.holdings.start,
-            Reconciliation(resources, contracts, self.holdings).start,
+            reconciliation.start,
             DeletionReports(resources, contracts).start,
-            terms.start,
             self.erasures.start,
             self.revocations.start,
             self.deliveries.start,

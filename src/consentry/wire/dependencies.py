@@ -7,13 +7,14 @@ from msgspec import Struct
 
 from consentry.wire.consent import ScopeKind
 
-DependencyKind = Literal[ScopeKind, "snapshot", "member"]
+DependencyKind = Literal[ScopeKind, "snapshot", "member", "policy", "part"]
 
 
 class Dependency(Struct, frozen=True, order=True, array_like=True):
     """A revocation scope such as a contract, a snapshot, or a member of the roster.
 
-    Its name has a meaning only at the member that can invalidate it.
+    Its name has a meaning only at the member that can invalidate it. Only retained inputs depend
+    on the generation of a `policy`, and on a `part`, whose name is `<table>/<part id>`.
     """
 
     kind: DependencyKind

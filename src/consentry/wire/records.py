@@ -39,7 +39,7 @@ id, if any, as their subject.
 | `pending_deletion/<revocation key>`      | `ScopeGeneration`; open until repeated       |
 | `policy/<n>` *                           | `consent.policies.PolicyVersion`             |
 | `deletion/<contract>/<escrow>/<id>` *    | `Signed` `DeletionReceipt`                   |
-| `issued_receipt/<member>/<contract>/<id>`| The same at the escrow, for a retry          |
+| `unreported_deletion/<object>/...`       | The same at the escrow; open until sent      |
 | `withdrawn/<contract>/<approver>`        | Empty: the escrow keeps no object of it      |
 | `later_refusal/<run>`                    | `ErrorInfo`: an approver revoked the result  |
 | `recipient/run/<run> <recipient>`        | Empty; indexes a run by its recipient        |
@@ -57,7 +57,7 @@ id, if any, as their subject.
 | `event/<id>` *                           | `EventRecord`                                |
 | `audit_index/<field>=<value>/<time>`     | Empty; see `get_audit_index_fields`          |
 | `escrow_use/<escrow>/<time>`             | Escrow name; an approval names it until then |
-| `retention_use/<time>/<escrow>`          | Escrow name; it may retain cells until then  |
+| `retention_use/<time>/<escrow>`          | Escrow name; it may retain inputs until then |
 """
 
 from typing import Any, Literal

@@ -4,6 +4,8 @@ from msgspec import Struct
 
 from consentry.model.errors import ConsentryError
 
+RETAINED_PIECE_PREFIX = "retained/"  # Such a piece is one file, which holds a retained input
+
 
 class StepPiece(Struct, frozen=True, array_like=True):
     """The rows of a step that one query wrote, as encrypted files on one node of the escrow."""

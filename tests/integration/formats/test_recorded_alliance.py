@@ -114,9 +114,9 @@ def test_every_audit_record_is_unchanged(started_alliance, recorded_listings, ba
     assert_contains(actual, expected, "audit")
 
 
-def test_results_and_retained_inputs_are_listed(started_alliance, recorded_listings):
-    actual, expected = (  # A new release deletes saved steps.
-        [holding for holding in listings[BANK]["holdings"] if holding["kind"] != "intermediate"]
+def test_results_are_listed(started_alliance, recorded_listings):
+    actual, expected = (  # A new release deletes saved steps and retained inputs.
+        [holding for holding in listings[BANK]["holdings"] if holding["kind"] == "result"]
         for listings in (started_alliance[1], recorded_listings)
     )
     assert_contains(actual, expected, "holdings")

@@ -1,5 +1,6 @@
 """Starts the alliance that release 0.4.0 wrote, with its clocks at an hour after that."""
 
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -25,13 +26,16 @@ def stored_alliance(tmp_path_factory):
         yield alliance
 
 
-def test_saved_step_is_deleted_and_other_holdings_are_listed(stored_alliance):
+def test_saved_step_and_cells_are_deleted_with_receipts(stored_alliance):
     auditor, officer = (stored_alliance.connect(BANK, role) for role in ("auditor", "officer"))
-    expected = {"result", "retained_input"}
+    expected = {"result"}
     wait_until(lambda: {holding.kind for holding in officer.list_holdings()} == expected)
     runs = stored_alliance.connect(BANK).list_runs()
-    *_, contract_id = (run.contract_id for run in runs if run.status.title == "Payments")
-    wait_until(lambda: list(auditor.iter_audit_records(kind="deletion", contract_id=contract_id)))
+    for title in ("Payments", "Retained"):
+        *_, contract_id = (run.contract_id for run in runs if run.status.title == title)
+        records = partial(auditor.iter_audit_records, kind="deletion", contract_id=contract_id)
+        wait_until(lambda records=records: list(records()))
+    wait_until(lambda: not list(stored_alliance.directory.glob("**/engine/retained/*")))
 
 
 def test_stored_results_are_delivered(stored_alliance):

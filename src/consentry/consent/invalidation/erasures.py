@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from consentry.consent.invalidation.holdings import list_escrows_for_deletion
 from consentry.consent.invalidation.purges import Purges
-from consentry.consent.invalidation.retained_inputs import RetentionTerms
-from consentry.consent.messages import DeleteSavedSteps, ListHoldings
+from consentry.consent.invalidation.reconciliation import Reconciliation
+from consentry.consent.messages import DeleteDerivedData, ListHoldings
 from consentry.consent.resources import Resources
 from consentry.contracts.table_rules import TableChange
 from consentry.model.encoding import compute_digest, decode
@@ -21,14 +21,20 @@ from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.runtime.tasks import gather_or_cancel
 from consentry.transport.hedging import call_member
 from consentry.wire.api import PAGE_SIZE_MAX
+from consentry.wire.dependencies import Dependency
+from consentry.wire.records import RETENTION_USE_TOPIC
 from consentry.wire.views import Holding
 
 _PENDING_GROUP = "pending_erasure"
 _PAGE_COUNT_MAX = 1000
-_CELL_DELETION_TIMEOUT_SECONDS = 5.0
+_INPUT_DELETION_TIMEOUT_SECONDS = 5.0
 _SWEEP_INTERVAL_SECONDS = 60.0
 # A holder that was fenced while it did not answer may still save a step during this time.
 _REPETITION_PERIOD_SECONDS = 3600.0
+
+
+class _Erasure(Struct, frozen=True):
+    snapshot_ids: tuple[str, ...]
 
 
 class _EscrowOutcome(Struct, frozen=True):
@@ -37,10 +43,12 @@ class _EscrowOutcome(Struct, frozen=True):
 
 
 class Erasures:
-    def __init__(self, resources: Resources, terms: RetentionTerms, purges: Purges) -> None:
+    def __init__(
+        self, resources: Resources, reconciliation: Reconciliation, purges: Purges
+    ) -> None:
         self._purges = purges
         self._resources = resources
-        self._terms = terms
+        self._reconciliation = reconciliation
 
     def start(self) -> None:
         # The nodes repeat at different rates, so that one usually suffices.
@@ -52,7 +60,7 @@ class Erasures:
         if not snapshot_ids:
             return change
         resources = self._resources
-        request = DeleteSavedSteps(change.table.name, tuple(snapshot_ids))
+        request = _Erasure(tuple(snapshot_ids))
         key = f"{_PENDING_GROUP}/{change.table.snapshot_id}/{compute_digest(snapshot_ids)[:16]}"
         await resources.ledger.append([resources.create_record(key, request, group=_PENDING_GROUP)])
         waiting_for = await self._purges.stop_executions(snapshot_ids)
@@ -69,7 +77,7 @@ class Erasures:
             ),
         )
 
-    async def _ask_escrow(self, escrow: str, request: DeleteSavedSteps) -> _EscrowOutcome | None:
+    async def _ask_escrow(self, escrow: str, request: _Erasure) -> _EscrowOutcome | None:
         """Return None if the escrow does not answer."""
         transport = self._resources.transport
         results: list[Holding] = []
@@ -85,23 +93,27 @@ class Erasures:
                 cursor = page[-1].position
         return None
 
-    async def _delete_copies(self, escrow: str, request: DeleteSavedSteps) -> int:
+    async def _delete_copies(self, escrow: str, request: _Erasure) -> int:
         """Return the number of deleted steps."""
-        step_count = await call_member(self._resources.transport, escrow, request)
-        # The deletion of cells continues until it has its receipts.
-        deletion = self._resources.tasks.start(
-            self._terms.delete_erased_cells(escrow, request.table)
+        resources = self._resources
+        snapshots = DeleteDerivedData(
+            tuple(Dependency("snapshot", i) for i in request.snapshot_ids)
         )
-        await asyncio.wait([deletion], timeout=_CELL_DELETION_TIMEOUT_SECONDS)
+        step_count = await call_member(resources.transport, escrow, snapshots)
+        # No time decides, since this member's clock may be ahead.
+        if not await resources.ledger.read_last([f"{RETENTION_USE_TOPIC}/"]):
+            return step_count
+        deletion = resources.tasks.start(self._reconciliation.reconcile_escrow(escrow, "retained"))
+        await asyncio.wait([deletion], timeout=_INPUT_DELETION_TIMEOUT_SECONDS)
         if not deletion.done():
-            raise UnavailableError(f"{escrow} has not deleted the retained cells yet")
+            raise UnavailableError(f"{escrow} has not deleted the retained inputs yet")
         deletion.result()
         return step_count
 
     async def _repeat_deletions(self) -> None:
         resources = self._resources
         for record in resources.ledger.list_open_local(_PENDING_GROUP):
-            request = decode(record.value, DeleteSavedSteps)
+            request = decode(record.value, _Erasure)
             is_final = resources.environment.get_time() - record.time > _REPETITION_PERIOD_SECONDS
             is_final &= not await self._purges.stop_executions(request.snapshot_ids)
             for escrow in await list_escrows_for_deletion(resources):

@@ -17,16 +17,14 @@ from consentry.model.encoding import decode
 from consentry.model.identity import User
 from consentry.protocol.approving import is_covered
 from consentry.runtime.tasks import gather_or_cancel, retry_while_unavailable
-from consentry.wire.consent import DeletionReceipt
+from consentry.wire.dependencies import Dependency
 from consentry.wire.records import (
-    AUDIT_TOPIC,
     COVERAGE_TOPIC,
     ESCROW_USE_TOPIC,
     CoverageRecord,
     DecisionRecord,
     ScopeGeneration,
 )
-from consentry.wire.signing import Signed
 from consentry.wire.views import Holding
 
 _DELETION_BATCH_SIZE = 100
@@ -84,9 +82,29 @@ async def list_escrows_for_deletion(resources: Resources, extra_seconds: float =
     return sorted(escrows)
 
 
-def create_receipt_record(resources: Resources, contract_id: str, receipt: Signed) -> Record:
-    key = f"deletion/{contract_id}/{receipt.member}/{receipt.digest[:16]}"
-    return resources.create_record(key, receipt, topic=AUDIT_TOPIC, subject=contract_id)
+async def delete_dependents(
+    resources: Resources, escrow: str, dependencies: Sequence[Dependency]
+) -> None:
+    """Send `DeleteDerivedData` until `escrow` answers."""
+    random, starts = (
+        resources.environment.random,
+        iter(range(0, len(dependencies), _DELETION_BATCH_SIZE)),
+    )
+
+    async def delete_batch(request: DeleteDerivedData) -> None:
+        # Not hedged: concurrent deletions of an object can delay its receipt.
+        nodes = cycle(resources.transport.rank_nodes(escrow))
+        await retry_while_unavailable(
+            random, lambda: resources.transport.call(next(nodes), request)
+        )
+
+    async def delete_batches() -> None:
+        for start in starts:
+            await delete_batch(
+                DeleteDerivedData(tuple(dependencies[start : start + _DELETION_BATCH_SIZE]))
+            )
+
+    await gather_or_cancel(delete_batches() for _ in range(_DELETION_CONCURRENCY))
 
 
 class Holdings:
@@ -129,17 +147,19 @@ class Holdings:
             resources.environment.random, lambda: list_covered_contracts(resources, target)
         )
         by_requester: dict[str, list[str]] = {}
-        by_escrow: dict[str, list[str]] = {}
+        by_escrow: dict[str, list[Dependency]] = {}
         for item in covered:
             by_requester.setdefault(item.requester, []).append(item.contract_id)
             for escrow in (
                 item.escrows if await self._is_withdrawn(item.contract_id, target) else ()
             ):
-                by_escrow.setdefault(escrow, []).append(item.contract_id)
+                by_escrow.setdefault(escrow, []).append(Dependency("contract", item.contract_id))
         for requester, contract_ids in by_requester.items():
             notify_requester(resources, requester, contract_ids)
         # An escrow's error is its final answer, and must not cancel the other requests.
-        tasks = [resources.tasks.start(self.collect_receipts(*item)) for item in by_escrow.items()]
+        tasks = [
+            resources.tasks.start(delete_dependents(resources, *item)) for item in by_escrow.items()
+        ]
         await asyncio.gather(*tasks, return_exceptions=True)
 
     async def _is_withdrawn(self, contract_id: str, target: ScopeGeneration) -> bool:
@@ -179,33 +199,3 @@ class Holdings:
             self._resources.ledger.publish([self._resources.create_closure(record.key)])
         finally:
             self._repeated_keys.remove(record.key)
-
-    async def collect_receipts(
-        self, escrow: str, contract_ids: Sequence[str], object_ids: tuple[str, ...] | None = None
-    ) -> None:
-        """Send `DeleteDerivedData` until `escrow` answers, and record its receipts."""
-        starts = iter(range(0, len(contract_ids), _DELETION_BATCH_SIZE))
-
-        async def delete_batches() -> None:
-            for start in starts:
-                batch = tuple(contract_ids[start : start + _DELETION_BATCH_SIZE])
-                await self._delete_batch(escrow, DeleteDerivedData(batch, object_ids))
-
-        await gather_or_cancel(delete_batches() for _ in range(_DELETION_CONCURRENCY))
-
-    async def _delete_batch(self, escrow: str, request: DeleteDerivedData) -> None:
-        resources = self._resources
-        random = resources.environment.random
-        # Not hedged: a second node would sign a second receipt for the same objects.
-        nodes = cycle(resources.transport.rank_nodes(escrow))
-        receipts = await retry_while_unavailable(
-            random, lambda: resources.transport.call(next(nodes), request)
-        )
-        records = []
-        for signed in receipts:
-            contract_id = resources.signer.verify(signed, DeletionReceipt).contract_id
-            if signed.member == escrow and contract_id in request.contract_ids:
-                records.append(create_receipt_record(resources, contract_id, signed))
-        await retry_while_unavailable(
-            random, partial(resources.ledger.append, records, is_urgent=False)
-        )

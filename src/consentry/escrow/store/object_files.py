@@ -4,8 +4,14 @@ import contextlib
 import io
 import os
 from collections.abc import Iterator, Mapping
+from pathlib import Path
 
-from consentry.wire.saved_steps import DamagedStepError, StepPiece, format_step_file_name
+from consentry.wire.saved_steps import (
+    RETAINED_PIECE_PREFIX,
+    DamagedStepError,
+    StepPiece,
+    format_step_file_name,
+)
 from consentry.workers.config import EngineConfig
 from consentry.workers.encryption import derive_object_key
 from consentry.workers.interface import StepInput
@@ -73,10 +79,21 @@ def open_step_file(config: EngineConfig, name: str, byte_count: int) -> io.FileI
     return file
 
 
+def get_piece_path(config: EngineConfig, piece_id: str) -> Path:
+    is_retained = piece_id.startswith(RETAINED_PIECE_PREFIX)
+    return (config.directory if is_retained else config.saved_step_directory) / piece_id
+
+
+def list_piece_ids(config: EngineConfig) -> list[str]:
+    retained = get_piece_path(config, RETAINED_PIECE_PREFIX).glob("*")
+    steps = os.listdir(config.saved_step_directory)
+    return [*steps, *(RETAINED_PIECE_PREFIX + path.name for path in retained)]
+
+
 def delete_step_piece(config: EngineConfig, piece_id: str) -> None:
     """Idempotent, also when it runs twice at once."""
-    directory = config.saved_step_directory / piece_id
-    if directory.is_file():  # Release 0.1.0 stored a step as one file.
+    directory = get_piece_path(config, piece_id)
+    if directory.is_file():  # A retained input, or a step of release 0.1.0
         directory.unlink(missing_ok=True)
     with contextlib.suppress(FileNotFoundError):
         for path in directory.iterdir():

@@ -1,7 +1,7 @@
 """Ledger records of what an escrow stores, with their lineage."""
 
 from collections.abc import Iterable
-from typing import ClassVar
+from typing import ClassVar, Literal
 
 from msgspec import Struct
 
@@ -12,6 +12,7 @@ from consentry.model.encoding import encode
 from consentry.model.identity import NodeId
 from consentry.wire.consent import Snapshots, get_origin_id
 from consentry.wire.contract import Conditions, ReuseTerms
+from consentry.wire.dependencies import Dependency
 from consentry.wire.retention import RetentionTerm
 from consentry.wire.saved_steps import StepPiece, StepUnavailableError
 from consentry.wire.storage import Blob
@@ -49,6 +50,7 @@ def create_origin(entry: SignedContract) -> Origin:
 
 class StoredObject(Struct, frozen=True, kw_only=True):
     group: ClassVar[str]
+    kind: ClassVar[Literal["result", "intermediate", "retained_input"]] = "intermediate"
     blob: Blob
     label: str
     contract_id: str
@@ -56,10 +58,19 @@ class StoredObject(Struct, frozen=True, kw_only=True):
     snapshots: Snapshots
     origins: tuple[Origin, ...]
     expires_at: float
+    requester: str = ""  # "member/user". Empty if a release before 0.6.0 stored the object
 
     @property
     def key(self) -> str:
         return f"{self.group}/{self.blob.blob_id}"
+
+    @property
+    def receipt_recipients(self) -> tuple[str, ...]:
+        return self.approvers
+
+    def list_dependencies(self, member: str) -> list[Dependency]:
+        """Return what `member` can invalidate in order to have the object deleted."""
+        return [Dependency("contract", name) for name in self.list_contracts(member)]
 
     def list_contracts(self, approver: str) -> list[str]:
         """Return the contracts behind the object that `approver` had to approve."""
@@ -69,6 +80,7 @@ class StoredObject(Struct, frozen=True, kw_only=True):
 
 class StoredResult(StoredObject, frozen=True, kw_only=True):
     group: ClassVar[str] = RESULT_GROUP
+    kind = "result"
     run_id: str
     conditions: Conditions  # Those that the result was checked against
     row_count: int
@@ -92,14 +104,10 @@ class StoredResult(StoredObject, frozen=True, kw_only=True):
         ]
 
 
-class SavedStep(StoredObject, frozen=True, kw_only=True):
-    """`origins` includes its own contract. `blob` only names the step and has its size."""
+class LocalObject(StoredObject, frozen=True, kw_only=True):
+    """Each piece is on one node, so it may be lost or evicted. `blob` has only an id and a size."""
 
-    group: ClassVar[str] = SAVED_STEP_GROUP
-    node: NodeId  # Coordinated the run
-    owners: tuple[str, ...]
-    step: Step
-    parameters: tuple[Parameter, ...]
+    node: NodeId  # Recorded it, and deletes it when it expires
     pieces: tuple[StepPiece, ...] = ()
     version: str = ""  # `StepStore.version`
     epoch: int = 0  # As in `StoredResult`
@@ -107,6 +115,27 @@ class SavedStep(StoredObject, frozen=True, kw_only=True):
     def list_holders(self) -> list[NodeId]:
         indexes = sorted({piece.node_index for piece in self.pieces})
         return [NodeId(self.node.member, index) for index in indexes]
+
+    def is_readable(self, version: str, epoch: int) -> bool:
+        """A restore of this member may have lost the deletion of an object of an earlier epoch."""
+        return self.version == version and self.epoch >= epoch
+
+
+class SavedStep(LocalObject, frozen=True, kw_only=True):
+    """`origins` includes its own contract."""
+
+    group: ClassVar[str] = SAVED_STEP_GROUP
+    owners: tuple[str, ...]
+    step: Step
+    parameters: tuple[Parameter, ...]
+
+    def list_dependencies(self, member: str) -> list[Dependency]:
+        snapshots = (
+            Dependency("snapshot", snapshot_id)
+            for table, snapshot_id in self.snapshots.get(member, {}).items()
+            if not {(None, table), (member, table)}.isdisjoint(self.step.tables)
+        )
+        return [*super().list_dependencies(member), *snapshots]
 
 
 def check_retention(steps: Iterable[SavedStep], now: float) -> None:
@@ -119,20 +148,36 @@ def list_origins(steps: Iterable[SavedStep]) -> tuple[Origin, ...]:
     return tuple({origin.contract_id: origin for step in steps for origin in step.origins}.values())
 
 
-class RetainedCells(StoredObject, frozen=True, kw_only=True):
-    """Cells of one owner's table, on one node. No later result derives from `contract_id`."""
+class RetainedInput(LocalObject, frozen=True, kw_only=True):
+    """Scan outputs of one owner's table. No later result derives from `contract_id`."""
 
     group: ClassVar[str] = RETAINED_GROUP
-    node: NodeId
+    kind = "retained_input"
     terms: tuple[RetentionTerm, ...]
     part_ids: tuple[str, ...]
 
     @property
-    def owner(self) -> str:
-        return next(iter(self.snapshots))
+    def receipt_recipients(self) -> tuple[str, ...]:
+        return tuple(self.snapshots)  # The owner
+
+    def list_dependencies(self, member: str) -> list[Dependency]:
+        dependencies = super().list_dependencies(member)
+        for term in self.terms if member in self.snapshots else ():
+            dependencies.append(Dependency("retention", term.table, term.scope_generation))
+            dependencies.append(Dependency("policy", "", term.policy_generation))
+            dependencies += (Dependency("part", f"{term.table}/{name}") for name in self.part_ids)
+        return dependencies
 
 
 class PartialOutput(StoredObject, frozen=True, kw_only=True):
     """Stored by an unfinished run of a release up to 0.3.0. The next sweep deletes it."""
 
     group: ClassVar[str] = PARTIAL_OUTPUT_GROUP
+
+
+OBJECT_TYPES: dict[str, type[StoredObject]] = {
+    RESULT_GROUP: StoredResult,
+    SAVED_STEP_GROUP: SavedStep,
+    RETAINED_GROUP: RetainedInput,
+    PARTIAL_OUTPUT_GROUP: PartialOutput,
+}

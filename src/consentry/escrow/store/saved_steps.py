@@ -9,6 +9,8 @@ from dataclasses import dataclass, field
 from consentry.consent.contracts import SignedContract
 from consentry.consent.plans import Plans
 from consentry.consent.resources import Resources
+from consentry.escrow.admission import format_requester
+from consentry.escrow.store.object_store import ObjectStore
 from consentry.escrow.store.objects import (
     SAVED_STEP_GROUP,
     Origin,
@@ -18,8 +20,8 @@ from consentry.escrow.store.objects import (
 )
 from consentry.ir.plan import Plan, ReuseCandidate, ReuseRequest, Step
 from consentry.ir.stages import StepSize
-from consentry.ledger.interface import CLOSED_PREFIX, Record
-from consentry.model.encoding import compute_digest, decode
+from consentry.ledger.interface import Record
+from consentry.model.encoding import compute_digest
 from consentry.model.errors import ConsentryError
 from consentry.model.identity import NodeId
 from consentry.protocol.issuing import ORIGIN_COUNT_MAX
@@ -108,35 +110,16 @@ class _Computation:
 
 
 class SavedSteps:
-    def __init__(self, resources: Resources, plans: Plans) -> None:
+    def __init__(self, resources: Resources, plans: Plans, store: ObjectStore) -> None:
+        self._store = store
         self._resources = resources
         self._plans = plans
-        self._decoded: dict[str, SavedStep] = {}
-        self._is_stale = True
         self._computations: list[_Computation] = []
-
-    def start(self) -> None:
-        for prefix in ("", CLOSED_PREFIX):
-            self._resources.ledger.add_listener(f"{prefix}{SAVED_STEP_GROUP}/", self._mark_stale)
-
-    def _mark_stale(self, record: Record) -> None:
-        self._is_stale = True
 
     def list_saved_steps(self) -> list[SavedStep]:
         """Return the member's saved steps that the local replica knows, newest first."""
-        if self._is_stale:
-            records = self._resources.ledger.list_open_local(SAVED_STEP_GROUP)
-            self._decoded = {
-                record.key: self._decoded.get(record.key) or decode(record.value, SavedStep)
-                for record in sorted(records, key=lambda record: record.time, reverse=True)
-            }
-            self._is_stale = False
-        return list(self._decoded.values())
-
-    def is_readable(self, step: SavedStep) -> bool:
-        """A restore of this member may have lost the deletion of a step from an earlier epoch."""
-        resources = self._resources
-        return step.version == resources.engine.steps.version and step.epoch >= resources.hold.epoch
+        objects = self._store.list_known_objects(SAVED_STEP_GROUP)
+        return [item for item in objects if isinstance(item, SavedStep)][::-1]
 
     def may_reuse(self, contract: Contract) -> bool:
         """Return whether a saved or announced step could serve `contract` at some snapshots."""
@@ -176,7 +159,7 @@ class SavedSteps:
             and _Source(item.step.tables, item.owners, item.snapshots, item.origins).is_usable(
                 contract, snapshots
             )
-            and self.is_readable(item)
+            and item.is_readable(self._resources.engine.steps.version, self._resources.hold.epoch)
             and len(item.origins) < ORIGIN_COUNT_MAX
             and not any(
                 transport.is_suspected(node) and transport.are_unreachable([node])
@@ -280,6 +263,7 @@ class SavedSteps:
                 snapshots=snapshots,
                 origins=origins,
                 expires_at=expires_at,
+                requester=format_requester(contract),
                 node=environment.node,
                 owners=contract.owners,
                 step=step,

@@ -1,6 +1,7 @@
 """Moves the pieces of saved steps between an escrow's nodes, and protects unrecorded ones."""
 
 import asyncio
+import logging
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
@@ -24,6 +25,8 @@ from consentry.workers.interface import OutgoingStream, StagedInput, StagedStrea
 _PEER_TIMEOUT_SECONDS = 2.0
 _PREFIX_LENGTH = 24
 _SILENCE_SECONDS = 2.0  # A large run saturates the holder's link
+
+_logger = logging.getLogger(__name__)
 
 
 class FetchStepPieces(StreamRequest, frozen=True, tag="FetchStepPieces"):
@@ -111,7 +114,10 @@ class StepPieces:
     async def delete_local_pieces(self, piece_ids: Iterable[str]) -> None:
         for piece_id in piece_ids:
             self.last_use_times.pop(piece_id, None)
-            await self._resources.engine.steps.delete_piece(piece_id)
+            try:
+                await self._resources.engine.steps.delete_piece(piece_id)
+            except OSError as error:  # The next sweep tries again.
+                _logger.warning("cannot delete the piece %s yet: %s", piece_id, error)
 
     async def _pull_pieces(
         self, workspace: Workspace, holder: NodeId, request: FetchStepPieces

@@ -3,12 +3,11 @@
 import asyncio
 import contextlib
 import io
-import os
 from collections.abc import Sequence
 from functools import cached_property
 from typing import cast
 
-from consentry.escrow.store.object_files import delete_step_piece, open_step_file
+from consentry.escrow.store.object_files import delete_step_piece, list_piece_ids, open_step_file
 from consentry.owner.scan.outgoing import Stream
 from consentry.runtime.priority import Priority
 from consentry.wire.saved_steps import StepPiece
@@ -31,7 +30,7 @@ class FileStepStore:
         return f"{_FORMAT_VERSION}/{version('consentry')}/{version('duckdb')}"
 
     async def list_pieces(self) -> list[str]:
-        return await asyncio.to_thread(os.listdir, self._config.saved_step_directory)
+        return await asyncio.to_thread(list_piece_ids, self._config)
 
     async def delete_piece(self, piece_id: str) -> None:
         await asyncio.to_thread(delete_step_piece, self._config, piece_id)

@@ -221,9 +221,9 @@ STEP_SCENARIOS = [
     exceed_quota,
 ]
 
-_DELETIONS = "escrow.store.step_deletions:StepDeletions"
+_STORE = "escrow.store.object_store:ObjectStore"
 _SHARES = "consent.permits.step_keys:create_key_shares"
-_UNSWEPT = Edit(f"{_DELETIONS}._delete_unrecorded_pieces", "if piece_ids and", "if False and")
+_UNSWEPT = Edit(f"{_STORE}._delete_unrecorded_pieces", "if piece_ids and", "if False and")
 
 MUTATIONS = {
     **group_mutations(
@@ -251,17 +251,15 @@ MUTATIONS = {
         piece_of_deleted_step_returns=[_UNSWEPT],
         expiry_needs_the_coordinating_node=[
             Edit(
-                f"{_DELETIONS}._select_evictions",
-                "is_overdue(self._resources.environment, step.expires_at)",
+                f"{_STORE}._select_evictions",
+                "is_overdue(environment, item.expires_at)",
                 "False",
             )
         ],
     ),
     **group_mutations(
         expire_step_while_owner_is_down,
-        receipt_of_expiry_lost=[
-            Edit("escrow.store.deletion_reporter:DeletionReporter._send_report", "return", "pass")
-        ],
+        receipt_of_expiry_lost=[Edit("escrow.store.receipts:_send_receipts", "return", "pass")],
     ),
     **group_mutations(
         damage_piece,
@@ -272,14 +270,12 @@ MUTATIONS = {
     **group_mutations(
         restore_whole_escrow,
         step_from_before_hold_kept=[
-            Edit(
-                "escrow.store.saved_steps:SavedSteps.is_readable", ">= resources.hold.epoch", ">= 0"
-            )
+            Edit("escrow.store.objects:LocalObject.is_readable", ">= epoch", ">= 0")
         ],
     ),
     **group_mutations(refuse_run_after_saving, pieces_of_refused_run_kept=[_UNSWEPT]),
     **group_mutations(
         exceed_quota,
-        step_quota_ignored=[Edit(f"{_DELETIONS}._select_evictions", "> free_bytes", "< 0")],
+        step_quota_ignored=[Edit(f"{_STORE}._select_evictions", "> free_bytes[item.group]", "< 0")],
     ),
 }
