@@ -20,6 +20,7 @@ COMMANDS = {
     "explain": ("runs:explain", "Show a contract's flows without proposing it."),
     "submit": ("runs:submit", "Propose a contract and print the run id."),
     "run": ("runs:run", "Propose a contract, wait, and print or save the result."),
+    "sql": ("sql:sql", "Run SQL without a contract file, or open a prompt."),
     "start": ("runs:start", "Start another run of a contract."),
     "status": ("runs:status", "Show the state of a run."),
     "rerun": ("runs:rerun", "Repeat an earlier run, optionally with other parameters."),
@@ -76,10 +77,10 @@ class RootGroup(Group):
         except BrokenPipeError:
             raise  # click ends quietly when the reader of a pipe exits.
         except (ConsentryError, OSError) as error:
-            context.exit(_report_error(error))
+            context.exit(report_error(error))
 
 
-def _report_error(error: Exception) -> int:
+def report_error(error: Exception) -> int:
     """Print `error` and return the exit code."""
     from consentry.model import errors
 

@@ -58,7 +58,7 @@ def _parse_parameters(_context: click.Context, _option: object, texts: tuple[str
     return collect_assignments(text.split("=", 1) for text in texts)
 
 
-def _load_values(texts: dict[str, str]) -> dict[str, Any]:
+def load_values(texts: dict[str, str]) -> dict[str, Any]:
     """Read each value as a contract file's `parameters` would be read."""
     from consentry.contracts.drafts import parse_parameter
 
@@ -68,22 +68,22 @@ def _load_values(texts: dict[str, str]) -> dict[str, Any]:
 def _load_contract(path: Path, parameters: dict[str, str]) -> "ContractDraft":
     from consentry.client.documents import replace_parameters
 
-    return replace_parameters(path, _load_values(parameters))
+    return replace_parameters(path, load_values(parameters))
 
 
-_parameter_option = click.option(
+parameter_option = click.option(
     "--param",
     "parameters",
     multiple=True,
     metavar="NAME=VALUE",
     callback=_parse_parameters,
-    help="Replace the value of a parameter. VALUE is YAML.",
+    help="Set the value of a parameter. VALUE is YAML.",
 )
 _contract_argument = click.argument("contract", type=click.Path(path_type=Path))
 _key_option = click.option(
     "--idempotency-key", metavar="KEY", help="Repeating a key returns the same run."
 )
-_output_option = click.option(
+output_option = click.option(
     "--output",
     "-o",
     type=click.Path(dir_okay=False, path_type=Path),
@@ -94,7 +94,7 @@ _output_option = click.option(
 
 @click.command(cls=Command)
 @_contract_argument
-@_parameter_option
+@parameter_option
 def explain(contract: Path, parameters: dict[str, str]) -> None:
     """Show what CONTRACT would release and who must approve it. Proposes nothing."""
     plan = connect().explain(_load_contract(contract, parameters))
@@ -104,7 +104,7 @@ def explain(contract: Path, parameters: dict[str, str]) -> None:
 @click.command(cls=Command)
 @_contract_argument
 @_key_option
-@_parameter_option
+@parameter_option
 def submit(contract: Path, parameters: dict[str, str], idempotency_key: str | None) -> None:
     """Propose CONTRACT and print its run, without waiting."""
     _print_new_run(connect().submit(_load_contract(contract, parameters), idempotency_key).status)
@@ -121,9 +121,9 @@ def start(contract_id: str, idempotency_key: str | None) -> None:
 @click.command(cls=Command)
 @_contract_argument
 @_key_option
-@_output_option
+@output_option
 @timeout_option(None)
-@_parameter_option
+@parameter_option
 def run(
     contract: Path,
     parameters: dict[str, str],
@@ -133,14 +133,14 @@ def run(
 ) -> None:
     """Propose CONTRACT, show its progress, and print or save the result."""
     new_run = connect().submit(_load_contract(contract, parameters), idempotency_key)
-    _follow_run(new_run, output, timeout_seconds)
+    follow_run(new_run, output, timeout_seconds)
 
 
 @click.command(cls=Command)
 @click.argument("run_id")
-@_parameter_option
+@parameter_option
 @_key_option
-@_output_option
+@output_option
 @timeout_option(None)
 def rerun(
     run_id: str,
@@ -150,13 +150,13 @@ def rerun(
     timeout_seconds: float | None,
 ) -> None:
     """Like `run`, with a copy of the contract of RUN_ID."""
-    new_run = connect().rerun(run_id, _load_values(parameters), idempotency_key)
-    _follow_run(new_run, output, timeout_seconds)
+    new_run = connect().rerun(run_id, load_values(parameters), idempotency_key)
+    follow_run(new_run, output, timeout_seconds)
 
 
 @click.command(cls=Command)
 @click.argument("run_id")
-@_output_option
+@output_option
 @timeout_option(30.0)
 def fetch(run_id: str, output: Path | None, timeout_seconds: float | None) -> None:
     """Wait for RUN_ID, and print or save its result."""
@@ -243,7 +243,7 @@ def _print_new_run(run_status: "RunStatus") -> None:
         click.get_current_context().exit(EXIT_REFUSED)
 
 
-def _follow_run(new_run: "Run", output: Path | None, timeout_seconds: float | None) -> None:
+def follow_run(new_run: "Run", output: Path | None, timeout_seconds: float | None) -> None:
     print_line(f"Run {new_run.run_id} of contract {new_run.contract_id}", "dim", stderr=True)
     _deliver_result(new_run, output, timeout_seconds)
 

@@ -26,7 +26,7 @@ PARAMETER_COUNT_MAX = 256
 _NULL_TYPE = '"NULL"'
 _DECIMAL_WIDTH_MAX = 38
 _NANOSECOND_HINT = "pass it as text, and write $name::TIMESTAMP_NS"
-_NAME = re.compile(r"[A-Za-z][A-Za-z0-9_]{0,62}")
+PARAMETER_NAME = re.compile(r"[A-Za-z][A-Za-z0-9_]{0,62}")
 # JSON has no such types, so a document writes their values as `{"date": "2027-01-31"}`.
 _TAG_PARSERS: dict[str, Callable[[str], Any]] = {
     "decimal": Decimal,
@@ -60,7 +60,7 @@ def create_parameters(values: Mapping[str, Any]) -> tuple[Parameter, ...]:
         )
     parameters: dict[str, Parameter] = {}
     for name in sorted(values):
-        if not _NAME.fullmatch(name):
+        if not PARAMETER_NAME.fullmatch(name):
             raise InvalidContractError(
                 f"parameters: invalid name {describe_value(name)}; expected a letter followed by "
                 "up to 62 letters, digits or underscores"

@@ -1,7 +1,7 @@
 """Names, quoting and tokens of DuckDB SQL."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import lru_cache
 from itertools import count
 
@@ -9,7 +9,7 @@ _TOKEN = re.compile(
     r"(?P<comment>--[^\r\n]*|/\*)"
     r"|(?P<literal>e'(?:[^'\\]|\\.|'')*+'?|'(?:[^']|'')*+'?|(?P<tag>\$\w*\$).*?(?:(?P=tag)|\Z))"
     r'|"(?P<word>\w+)"(?!")|(?P<name>"(?:[^"]|"")*+"?)|\$?\w[\w$]*|::|[<>=!]+|\S',
-    re.DOTALL,
+    re.DOTALL | re.IGNORECASE,
 )
 _COMMENT_DELIMITER = re.compile(r"/\*|\*/")
 
@@ -36,12 +36,24 @@ def normalize_tokens(sql: str) -> str:
 
     Comments are omitted, string literals are emptied, and a name of one word loses its quotes.
     """
-    text, tokens, offset = sql.lower(), [], 0
-    while match := _TOKEN.search(text, offset):
-        offset = _find_comment_end(text, match.start()) if match[0] == "/*" else match.end()
-        if not match["comment"]:
-            tokens.append("''" if match["literal"] else match["word"] or match[0])
+    matches = _iter_tokens(sql.lower())
+    tokens = ("''" if match["literal"] else match["word"] or match[0] for match in matches)
     return f" {' '.join(tokens)} "
+
+
+def split_at_token(sql: str, token: str) -> list[str]:
+    """Like `str.split`, except inside literals, quoted names and comments."""
+    offsets = [offset for item in _iter_tokens(sql) if item[0] == token for offset in item.span()]
+    bounds = [0, *offsets, len(sql)]
+    return [sql[start:end] for start, end in zip(bounds[::2], bounds[1::2], strict=True)]
+
+
+def _iter_tokens(sql: str) -> Iterator[re.Match[str]]:
+    offset = 0
+    while match := _TOKEN.search(sql, offset):
+        offset = _find_comment_end(sql, match.start()) if match[0] == "/*" else match.end()
+        if not match["comment"]:
+            yield match
 
 
 def _find_comment_end(text: str, offset: int) -> int:

@@ -1,0 +1,163 @@
+"""A cursor: submits one statement at a time, and holds its complete result."""
+
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from itertools import chain, islice
+from typing import TYPE_CHECKING, Any, NamedTuple, Self
+
+import pyarrow
+
+from consentry.client.blocking import Run
+from consentry.dbapi.errors import (
+    DataError,
+    InterfaceError,
+    NotSupportedError,
+    OperationalError,
+    ProgrammingError,
+    translate_errors,
+)
+from consentry.dbapi.types import TypeCode
+from consentry.model.errors import ConsentryError
+from consentry.model.sql import split_at_token
+
+if TYPE_CHECKING:
+    from consentry.dbapi.connection import Connection
+
+Row = tuple[Any, ...]
+Parameters = Mapping[str, Any] | Sequence[Any] | None
+
+_CONVERTED_ROW_COUNT = 8192  # At a time
+
+
+class ColumnDescription(NamedTuple):
+    name: str
+    type_code: TypeCode
+    display_size: None = None
+    internal_size: None = None
+    precision: int | None = None
+    scale: int | None = None
+    null_ok: bool = True
+
+
+class Cursor:
+    def __init__(self, connection: "Connection") -> None:
+        self.connection = connection
+        self.arraysize = 1
+        self.run: Run | None = None  # Of the latest statement
+        self._table: pyarrow.Table | None = None
+        self._rows: Iterator[Row] = iter(())
+        self._is_closed = False
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def __iter__(self) -> Iterator[Row]:
+        self._get_table()
+        return self._rows
+
+    @property
+    def description(self) -> list[ColumnDescription] | None:
+        return None if self._table is None else list(map(_describe_column, self._table.schema))
+
+    @property
+    def rowcount(self) -> int:
+        return -1 if self._table is None else len(self._table)
+
+    def close(self) -> None:
+        self._table, self._rows, self._is_closed = None, iter(()), True
+
+    def execute(self, operation: str, parameters: Parameters = None) -> Self:
+        """Propose `operation`, and wait for its result. A timeout or an interrupt cancels it."""
+        self._check_open()
+        self.run = self._table = None
+        fields, timeout_seconds = self.connection.fields, self.connection.timeout_seconds
+        sql, values = _name_parameters(operation, parameters)
+        contract = {**fields, "sql": sql, "parameters": {**fields.get("parameters", {}), **values}}
+        with translate_errors():
+            run = self.run = self.connection.get_client().submit(contract)
+            try:
+                table = run.fetch_result(timeout_seconds)
+            except (TimeoutError, KeyboardInterrupt) as error:
+                with suppress(ConsentryError, OSError):
+                    run.cancel()
+                if isinstance(error, TimeoutError):
+                    raise OperationalError(
+                        f"no result within timeout_seconds={timeout_seconds}; run {run.run_id} is "
+                        f"{run.status.current_state}"
+                    ) from error
+                raise
+        self._table = table
+        batches = table.to_batches(_CONVERTED_ROW_COUNT)
+        self._rows = chain.from_iterable(map(self._convert_batch, batches))
+        return self
+
+    def executemany(self, operation: str, seq_of_parameters: Iterable[Parameters]) -> None:
+        raise NotSupportedError("executemany would discard the results; call execute for each")
+
+    def fetchone(self) -> Row | None:
+        return next(iter(self), None)
+
+    def fetchmany(self, size: int | None = None) -> list[Row]:
+        return list(islice(self, self.arraysize if size is None else size))
+
+    def fetchall(self) -> list[Row]:
+        return list(self)
+
+    def fetch_arrow_table(self) -> pyarrow.Table:
+        """Return the whole result, including the rows that were already fetched."""
+        return self._get_table()
+
+    def setinputsizes(self, sizes: object) -> None:
+        """Has no effect, as PEP 249 allows."""
+
+    def setoutputsize(self, size: int, column: int | None = None) -> None:
+        """Has no effect, as PEP 249 allows."""
+
+    def _check_open(self) -> None:
+        self.connection.get_client()
+        if self._is_closed:
+            raise InterfaceError("the cursor is closed")
+
+    def _get_table(self) -> pyarrow.Table:
+        self._check_open()
+        if self._table is None:
+            raise ProgrammingError("the cursor has no result; call execute first")
+        return self._table
+
+    def _convert_batch(self, batch: pyarrow.RecordBatch) -> Iterator[Row]:
+        columns = []
+        for name, column in zip(batch.column_names, batch.columns, strict=True):
+            try:
+                columns.append(column.to_pylist())
+            except (OverflowError, ValueError) as error:
+                self._table = None  # A later fetch must not look like the end of the result.
+                raise DataError(
+                    f"Python cannot hold a value of column {name!r} of type {column.type}; cast it "
+                    f"in the SQL, or use cursor.run.fetch_result(): {error}"
+                ) from error
+        return zip(*columns, strict=True)
+
+
+def _name_parameters(sql: str, parameters: Parameters) -> tuple[str, Mapping[str, Any]]:
+    """Replace each `?` by `$p1`, `$p2` and so on, since a contract's parameters have names."""
+    if isinstance(parameters, Mapping):
+        return sql, parameters
+    if isinstance(parameters, str | bytes):
+        raise ProgrammingError("parameters must be a sequence or a mapping, not text")
+    items = () if parameters is None else parameters
+    values = {f"p{number}": value for number, value in enumerate(items, 1)}
+    start, *others = split_at_token(sql, "?")
+    if len(others) != len(values):
+        raise ProgrammingError(
+            f"the statement has {len(others)} '?' placeholder(s), but got {len(values)} value(s)"
+        )
+    texts = (f" ${name} {text}" for name, text in zip(values, others, strict=True))
+    return start + "".join(texts), values
+
+
+def _describe_column(field: pyarrow.Field) -> ColumnDescription:
+    precision, scale = getattr(field.type, "precision", None), getattr(field.type, "scale", None)
+    return ColumnDescription(field.name, TypeCode(field.type), precision=precision, scale=scale)
