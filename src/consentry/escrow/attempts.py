@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
-from functools import partial, reduce
+from functools import partial
 from typing import TypeVar
 
 from consentry.consent.contracts import Contracts, SignedContract
@@ -12,6 +12,7 @@ from consentry.consent.resources import Resources
 from consentry.escrow.messages import EXECUTION_TIMEOUT_SECONDS, ExecuteRun
 from consentry.ir.plan import ContainedPlan
 from consentry.model.errors import UnavailableError
+from consentry.protocol.constraints import Constraints, merge_constraints
 from consentry.protocol.releasing import check_plan_ids
 from consentry.runtime.tasks import gather_or_cancel
 from consentry.wire.consent import Snapshots
@@ -33,20 +34,11 @@ class Execution:
     held: HeldAttempt
     workspace: Workspace
     plan: ContainedPlan  # Stages and reuse are variants of it, over the same fragments
+    constraints: Constraints
 
     @property
     def conditions(self) -> Conditions:
-        """Those who get the result come last, so that their SQL reads no refused result."""
-        contract, parts = self.entry.contract, []
-        for approver in sorted(
-            contract.approvers,
-            key=lambda name: (name == contract.requester, name in contract.recipient_members),
-        ):
-            added = self.held.permits[approver].conditions
-            is_owner = bool(contract.get_fragments(approver))
-            parts.append(added if is_owner else added.cover_all_tables(contract.computation))
-        parts.append(contract.conditions.cover_all_tables(contract.computation))
-        return reduce(Conditions.merge, parts)
+        return self.constraints.conditions
 
     @property
     def snapshots(self) -> Snapshots:
@@ -80,11 +72,12 @@ class AttemptRunner:
             )
             get_plan = partial(self._contracts.plans.get_plan, entry.contract_id, entry.contract)
             await gather_or_cancel([permits, get_plan()])
-            execution = Execution(entry, held, workspace, await get_plan())
-            check_plan_ids(resources.member, execution.plan, held.permits)
-            await resources.engine.check_postconditions(execution.conditions.post, None)
+            plan, constraints = await get_plan(), merge_constraints(entry.contract, held.permits)
+            check_plan_ids(resources.member, plan, held.permits)
+            await resources.engine.check_postconditions(constraints.conditions.post, None)
             await self._attempts.confirm_preconditions(held, EXECUTION_TIMEOUT_SECONDS)
-            return await operation(execution)
+            constraints = merge_constraints(entry.contract, held.permits)  # Of the final permits
+            return await operation(Execution(entry, held, workspace, plan, constraints))
 
         async def stop_attempt() -> None:
             task.cancel()

@@ -10,6 +10,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
+from consentry.ir.graph import TaskGraph
 from consentry.ir.plan import ColumnUsage, Fragment, KeyFlow, LocalJoin, Plan, PlanRequest
 from consentry.ir.scans import TERM_SEPARATOR, ScanSpec, Term
 from consentry.model.sql import quote_identifier
@@ -36,7 +37,11 @@ def find_new_uses(flows: Flows, plan: Plan) -> list[ColumnUsage]:
     ]
 
 
-def find_key_flow(flows: Flows, plan: Plan, flow: KeyFlow) -> JoinKeyFlow | None:
+def is_fragment_declared(flows: Flows, fragment: Fragment) -> bool:
+    return any(_is_computable(fragment, item) for item in flows.fragments)
+
+
+def find_key_flow(flows: Flows, plan: Plan | TaskGraph, flow: KeyFlow) -> JoinKeyFlow | None:
     """Return the approved flow that covers the keys of `flow`, which is part of `plan`."""
     source, target = map(plan.get_fragment, (flow.source_fragment, flow.target_fragment))
     for approved in flows.key_flows:
@@ -53,7 +58,7 @@ def find_key_flow(flows: Flows, plan: Plan, flow: KeyFlow) -> JoinKeyFlow | None
     return None
 
 
-def is_check_declared(flows: Flows, plan: Plan, join: LocalJoin) -> bool:
+def is_check_declared(flows: Flows, plan: Plan | TaskGraph, join: LocalJoin) -> bool:
     """A plan may have other checks, as under a contract of an earlier release. They do not run."""
     source, target = map(plan.get_fragment, (join.source_fragment, join.target_fragment))
     return any(
@@ -72,7 +77,7 @@ def _iter_excesses(computation: PlanRequest, flows: Flows, plan: Plan) -> Iterat
             yield f"the flows name {_format_table(item)}, which the SQL does not read"
     # 2. Each fragment is computable from one approved fragment.
     for fragment in (*plan.fragments, *plan.proofs):
-        if not any(_is_computable(fragment, item) for item in flows.fragments):
+        if not is_fragment_declared(flows, fragment):
             yield f"the SQL needs {_describe_fragment(fragment)}, which no flow covers"
     # 3. Join keys go where they were approved to go.
     for flow in plan.key_flows:

@@ -4,27 +4,13 @@ Owners see whether they are then asked for the matching rows or for all. That is
 owners' rows, and a crafted filter chooses which. See journal/local-joins.md.
 """
 
-from collections.abc import Mapping
-
 from consentry.ir.plan import LocalJoin, Plan
+from consentry.protocol.constraints import Constraints
 from consentry.protocol.containment import is_check_declared
-from consentry.wire.consent import Permit
-from consentry.wire.contract import Contract
+from consentry.wire.flows import Flows
 
 
-def list_checked_joins(
-    contract: Contract, plan: Plan, permits: Mapping[str, Permit]
-) -> list[LocalJoin]:
-    """`permits` are those of all approvers. The targets of the other joins are released whole."""
-    # 1. P1: a condition or a column limit exists to keep such a bit from a requester.
-    conditions = [contract.conditions, *(permit.conditions for permit in permits.values())]
-    if not all(item.allows_single_values for item in conditions):
-        return []
-    if any(permit.has_column_limits for permit in permits.values()):
-        return []
-    # 2. P1: the approved flows declare the check.
-    return [
-        join
-        for join in plan.local_joins
-        if join.check is not None and is_check_declared(contract.flows, plan, join)
-    ]
+def list_checked_joins(flows: Flows, plan: Plan, constraints: Constraints) -> list[LocalJoin]:
+    """P1: return the joins whose check is declared and allowed. Other targets are sent whole."""
+    joins = plan.local_joins if constraints.allows_pass("key_checks") else ()
+    return [join for join in joins if join.check and is_check_declared(flows, plan, join)]

@@ -20,6 +20,7 @@ from consentry.protocol.approving import (
     create_revoked_error,
     expand_scopes,
 )
+from consentry.protocol.constraints import merge_constraints
 from consentry.protocol.containment import find_key_flow
 from consentry.protocol.issuing import check_holder, check_members, get_next_roster_key
 from consentry.protocol.key_checks import list_checked_joins
@@ -192,8 +193,9 @@ def _check_flow(release: Release) -> None:
             is_declared = release.receiver.member in receivers
         case KeyCheckContent(contract=contract, plan=plan, join=join):
             holder, kind = release.sender, "execution"
+            constraints = merge_constraints(contract, release.permits)
             is_declared = release.receiver.member in contract.owners and (
-                join in list_checked_joins(contract, plan.plan, release.permits)
+                join in list_checked_joins(contract.flows, plan.plan, constraints)
             )
         case ResultContent():
             holder, kind = release.receiver, "delivery"
@@ -218,7 +220,7 @@ def _check_content(release: Release) -> None:
             check_plan_ids(release.sender.member, content.plan, release.permits)
         case JoinKeyContent():
             check_plan_ids(release.sender.member, content.plan, release.permits)
-            if not all(item.conditions.allows_single_values for item in release.permits.values()):
+            if not merge_constraints(content.contract, release.permits).allows_pass("shared_keys"):
                 raise PermissionDeniedError("no join keys are sent under a minimum group size")
         case ResultContent():
             _check_result(release.sender.member, content, release.permits)

@@ -27,7 +27,7 @@ async def stage_plan(
     if list_key_flows(execution, plan):
         await _stage_with_keys(staging, plan, get_observer, memory_bytes)
         return
-    joins = list_checked_joins(execution.entry.contract, plan, execution.held.permits)
+    joins = list_checked_joins(execution.entry.contract.flows, plan, execution.constraints)
     if joins:
         await _stage_with_checks(staging, plan, joins, memory_bytes)
     else:

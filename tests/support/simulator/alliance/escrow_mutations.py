@@ -14,7 +14,9 @@ _USABLE = "escrow.store.saved_steps:_Source.is_usable"
 _GRAPH = "escrow.stages.graph:TaskGraph"
 _MERGE = "protocol.merging:verify_inputs"
 _CHECKS = "escrow.fetch.reductions:_stage_with_checks"
-_CHECK_RULES = "protocol.key_checks:list_checked_joins"
+_UNEXCLUDED_PASSES = Edit(
+    "protocol.constraints:Constraints.allows_pass", "name not in excluded", "True"
+)
 _KEYS = "escrow.fetch.join_keys:KeySender._release_keys"
 _UNGUARDED_RELEASE = Edit(_VERIFY, "release.own_scopes", "()")
 _KEY_WITHOUT_SHARES = Edit("consent.permits.step_keys:derive_step_key", "in names]", "in ()]")
@@ -294,8 +296,10 @@ MUTATIONS = {
                 "replace(source_scan, parts=source_scan.parts[:1]), join",
             )
         ],
-        key_check_under_min_group_size=[Edit(_CHECK_RULES, "item.allows_single_values", "True")],
-        key_check_under_column_limits=[Edit(_CHECK_RULES, "permit.has_column_limits", "False")],
+        key_check_under_min_group_size=[_UNEXCLUDED_PASSES],
+        key_check_under_column_limits=[
+            Edit("protocol.constraints:merge_constraints", "permit.has_column_limits", "False")
+        ],
         key_check_not_logged=[Edit(_CHECKS, "log_key_checks(joins)", "log_key_checks([])")],
     ),
     **group_mutations(
@@ -320,7 +324,7 @@ MUTATIONS = {
                 "execution.conditions.allows_single_values",
                 "True",
             ),
-            Edit(f"{_RELEASING}:_check_content", "item.conditions.allows_single_values", "True"),
+            _UNEXCLUDED_PASSES,
         ],
     ),
 }
