@@ -11,6 +11,7 @@ from consentry.consent.resources import Resources
 from consentry.contracts.draft_checks import DraftChecks
 from consentry.contracts.shapes import Shape, ShapePlan
 from consentry.ir.plan import ColumnUsage, ContainedPlan, FormRequest, Plan, PlanRequest
+from consentry.ir.plan_digest import compute_plan_digest
 from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.errors import InvalidContractError, OverloadedError
 from consentry.model.version import VERSION
@@ -48,7 +49,7 @@ class Plans:
             if checked := tuple(p for p in contract.parameters if p.name.lower() in names):
                 await self._resources.engine.check_parameter_values(contract.computation, checked)
             await self.check_own_group_size(contract)
-            contained = ContainedPlan(plan, compute_digest(plan))
+            contained = ContainedPlan(plan, compute_plan_digest(plan))
             self._cache.put(contract_id, contained)
         return contained
 

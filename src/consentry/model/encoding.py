@@ -24,6 +24,11 @@ class Tagged(msgspec.Struct, frozen=True):
 
     tag: ClassVar[str]
 
+    @property
+    def has_retired_fields(self) -> bool:
+        """Whether this document's format has fields that its class no longer declares."""
+        return False
+
 
 @cache
 def _get_decoder(value_type: Any) -> msgspec.msgpack.Decoder[Any]:

@@ -22,10 +22,10 @@ from msgspec import Struct, field
 from consentry.model.errors import ConsentryError, DiskWriteError, ErrorInfo, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.transport.tls import TlsIdentity
+from consentry.wire.versions import VersionRange
 from consentry.workers.interface import InputEstimate
 from consentry.workers.messages import Segment, StreamSettings
 
-PROTOCOL_VERSION = 6
 MESSAGE_BYTES_MAX = 16 << 20
 SEGMENT_BYTES_MAX = 256 << 20
 SEGMENT_COUNT_MAX = 250_000
@@ -46,7 +46,7 @@ def _create_nonce() -> bytes:
 
 
 class StreamRequest(Struct, tag=1):
-    version: int
+    versions: VersionRange
     body: bytes
 
 

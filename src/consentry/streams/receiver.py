@@ -13,6 +13,7 @@ from consentry.runtime.stalls import HEARTBEAT_INTERVAL_SECONDS, PROGRESS_INTERV
 from consentry.streams import protocol as wire
 from consentry.streams.sockets import HANDSHAKE_TIMEOUT_SECONDS
 from consentry.streams.spool import Spool
+from consentry.wire.versions import SUPPORTED_VERSIONS
 from consentry.workers.messages import ReceivedStream, Segment
 
 _connections = wire.ConnectionTable()
@@ -89,7 +90,7 @@ async def pull(
     staging = connection.sink = _Staging(directory, input_count)
     digest = connection.digest = wire.StreamDigest()
     connection.received_bytes = 0
-    connection.write_message(wire.StreamRequest(wire.PROTOCOL_VERSION, request))
+    connection.write_message(wire.StreamRequest(SUPPORTED_VERSIONS, request))
     try:
         message = await connection.read_message()
         if isinstance(message, wire.Trailer):

@@ -5,11 +5,12 @@ import io
 import socket
 from collections.abc import AsyncIterator
 
-from consentry.model.errors import ErrorInfo, InvalidRequestError, UnavailableError
+from consentry.model.errors import ErrorInfo, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.runtime.stalls import HEARTBEAT_INTERVAL_SECONDS
 from consentry.streams import protocol as wire
 from consentry.streams.sockets import HANDSHAKE_TIMEOUT_SECONDS, STALL_TIMEOUT_SECONDS
+from consentry.wire.versions import negotiate_version
 from consentry.workers.checksums import read_segment
 from consentry.workers.interface import InputEstimate
 from consentry.workers.messages import Segment
@@ -42,13 +43,11 @@ async def read_requests(index: int) -> AsyncIterator[bytes]:
         message = await connection.read_message()
         if not isinstance(message, wire.StreamRequest):
             raise connection.abort(f"expected a StreamRequest, got {type(message).__name__}")
-        if message.version != wire.PROTOCOL_VERSION:
-            error = InvalidRequestError(
-                f"stream protocol version {message.version} is not supported; "
-                f"expected {wire.PROTOCOL_VERSION}"
-            )
+        try:
+            negotiate_version(message.versions)
+        except UnavailableError as error:
             await send_error(index, error.to_info())
-            raise error
+            raise
         connection.is_streaming, connection.digest = True, wire.StreamDigest()
         connection.needs_heartbeats = True
         yield message.body

@@ -13,10 +13,11 @@ from collections.abc import Callable
 from concurrent.futures import Executor
 from contextlib import suppress
 
-from consentry.model.errors import AuthenticationError
+from consentry.model.errors import AuthenticationError, UnavailableError
 from consentry.transport import framing
 from consentry.transport.framing import Frame, FrameDecoder, ProtocolError
 from consentry.transport.tls import set_abortive_close
+from consentry.wire.versions import SUPPORTED_VERSIONS, negotiate_version
 
 HANDSHAKE_TIMEOUT_SECONDS = 20.0
 BACKLOG_BYTES_MAX = 64 * 1024 * 1024
@@ -71,8 +72,7 @@ class Connection(ABC):
         self._handshake_timer = self._loop.call_later(
             HANDSHAKE_TIMEOUT_SECONDS, self.abort, "the handshake timed out"
         )
-        hello = framing.encode_frame(framing.HELLO, framing.PROTOCOL_VERSION, b"", hello_payload)
-        self.send(hello, is_urgent=True)
+        self.send(framing.encode_hello(SUPPORTED_VERSIONS, hello_payload), is_urgent=True)
 
     def send(self, frame: bytes, is_urgent: bool = False) -> None:
         if self.is_closed:
@@ -259,14 +259,13 @@ class Connection(ABC):
         return b"".join(records)
 
     def _check_hello(self, frame: Frame) -> None:
-        kind, version, _, payload = frame
+        kind, call_id, _, payload = frame
         if kind != framing.HELLO:
             raise ProtocolError(f"expected a hello frame, but received frame kind {kind}")
-        if version != framing.PROTOCOL_VERSION:
-            raise ProtocolError(
-                f"the peer uses protocol version {version}; "
-                f"this node supports version {framing.PROTOCOL_VERSION}"
-            )
+        try:
+            negotiate_version(framing.decode_versions(call_id))
+        except UnavailableError as error:
+            raise ProtocolError(str(error)) from None
         self._has_hello = True
         self._handshake_timer.cancel()
         self._handle_hello(payload)

@@ -6,11 +6,12 @@ payload. Each side starts with a `HELLO` frame, whose layout must stay the same 
 
 import struct
 
-PROTOCOL_VERSION = 6
+from consentry.wire.versions import VersionRange
+
 PAYLOAD_BYTES_MAX = 32 * 1024 * 1024
 
 # Frame kinds. Plain integers, because they are compared once per frame.
-HELLO = 0  # The call id is the protocol version. A client's payload is one byte: its lane
+HELLO = 0  # The call id has the protocol versions. A client's payload is one byte: its lane
 REQUEST = 1
 RESPONSE = 2
 ERROR = 3  # The payload is an `ErrorInfo`
@@ -30,6 +31,17 @@ class ProtocolError(Exception):
 
 def encode_frame(kind: int, call_id: int = 0, method: bytes = b"", payload: bytes = b"") -> bytes:
     return _HEADER.pack(len(payload), kind, len(method), call_id) + method + payload
+
+
+def encode_hello(versions: VersionRange, payload: bytes) -> bytes:
+    """The call id's low half is the highest version, and its high half counts the lower ones."""
+    call_id = (versions.highest - versions.lowest) << 32 | versions.highest
+    return encode_frame(HELLO, call_id, b"", payload)
+
+
+def decode_versions(hello_call_id: int) -> VersionRange:
+    lower_count, highest = divmod(hello_call_id, 1 << 32)
+    return VersionRange(highest - lower_count, highest)
 
 
 class FrameDecoder:

@@ -58,8 +58,11 @@ class Partition(Struct, frozen=True):
         return f"{self.index + 1} of {self.scheme.count}"
 
 
-class Attempt(Struct, frozen=True, kw_only=True, omit_defaults=True):
-    """The fields that all permits of one attempt share. Permits name them by `attempt_id`."""
+class Attempt(Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+    """The fields that all permits of one attempt share. Permits name them by `attempt_id`.
+
+    Decoding drops no field, and the field order is fixed, so the id covers all that was received.
+    """
 
     kind: Literal["execution", "delivery"]
     contract_id: str

@@ -161,6 +161,10 @@ class Contract(Tagged, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     has_default_escrows: bool = False  # The draft named none, so a copy chooses them again.
 
     @property
+    def has_retired_fields(self) -> bool:
+        return self.format_version < 3
+
+    @property
     def recipient_members(self) -> list[str]:
         return list(dict.fromkeys(recipient.partition("/")[0] for recipient in self.recipients))
 

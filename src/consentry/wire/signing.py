@@ -11,10 +11,13 @@ from nacl.signing import SigningKey, VerifyKey
 from consentry.model.encoding import Tagged, decode, encode
 from consentry.model.errors import PermissionDeniedError
 from consentry.model.identity import Roster
+from consentry.wire.unknown_fields import find_unknown_field
+from consentry.wire.versions import SUPPORTED_VERSIONS
 
 DocumentT = TypeVar("DocumentT", bound=Tagged)
 
 _REMEMBERED_BYTES_MAX = 2048
+_PATH_LENGTH_MAX = 200
 
 
 class Signed(msgspec.Struct, frozen=True, array_like=True):
@@ -58,12 +61,24 @@ class Signer:
 
 
 def decode_document(signed: Signed, document_type: type[DocumentT]) -> DocumentT:
-    """Return the document without verifying its signature."""
+    """Return the document without verifying its signature.
+
+    An unknown field at any depth raises `PermissionDeniedError`, since it may be a restriction.
+    """
+    kind = document_type.tag
     try:
-        return decode(signed.payload, document_type)
-    except msgspec.DecodeError as error:
-        kind = document_type.tag
+        document = decode(signed.payload, document_type)
+        if encode(document) == signed.payload or document.has_retired_fields:
+            return document
+        path = find_unknown_field(msgspec.msgpack.decode(signed.payload), document)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, TypeError) as error:
         raise PermissionDeniedError(f"malformed {kind} from {signed.member}: {error}") from None
+    if path is not None:
+        raise PermissionDeniedError(
+            f"the {kind} from {signed.member} has the field {path[:_PATH_LENGTH_MAX]!r}, which "
+            f"protocol version {SUPPORTED_VERSIONS.highest} lacks. Upgrade the member that reads it"
+        )
+    return document
 
 
 def _check_signature(key: bytes, message: bytes, signature: bytes) -> None:

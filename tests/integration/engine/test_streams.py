@@ -20,6 +20,7 @@ from consentry.model.identity import NodeAddress, NodeId
 from consentry.streams import protocol as wire
 from consentry.transport.addresses import split_address
 from consentry.transport.tls import TlsIdentity
+from consentry.wire.versions import SUPPORTED_VERSIONS, VersionRange
 from consentry.workers.interface import InputEstimate
 from consentry.workers.messages import Segment
 from tests.support.engine import (
@@ -208,7 +209,7 @@ def test_abort_discards_unsent_bytes_while_the_sender_is_paused(run_scenario, li
     async def _(escrow, owner):
         streams, outcomes = serve_scan(owner, ENDLESS_SCAN)
         with await asyncio.to_thread(connect_raw, escrow, owner) as tls_socket:
-            tls_socket.sendall(encode_frame(wire.StreamRequest(wire.PROTOCOL_VERSION, b"")))
+            tls_socket.sendall(encode_frame(wire.StreamRequest(SUPPORTED_VERSIONS, b"")))
             await wait_until(lambda: streams and streams[0].get_byte_count(0) > 1 << 20)
             (sender,) = list_workers("sender")
             keep_sender = await asyncio.to_thread(connect_raw, escrow, owner)
@@ -321,7 +322,7 @@ def test_confirmation_sent_before_the_trailer_is_not_accepted(run_scenario):
         _, outcomes = serve_scan(owner, SMALL_SCAN)
         with await asyncio.to_thread(connect_raw, escrow, owner) as tls_socket:
             messages = (
-                wire.StreamRequest(wire.PROTOCOL_VERSION, b""),
+                wire.StreamRequest(SUPPORTED_VERSIONS, b""),
                 wire.Confirmation(bytes(16)),
             )
             tls_socket.sendall(b"".join(map(encode_frame, messages)))
@@ -333,9 +334,9 @@ def test_unknown_protocol_version_is_named(run_scenario):
     @run_scenario()
     async def _(escrow, owner):
         with await asyncio.to_thread(connect_raw, escrow, owner) as tls_socket:
-            tls_socket.sendall(encode_frame(wire.StreamRequest(1, b"")))
+            tls_socket.sendall(encode_frame(wire.StreamRequest(VersionRange(1, 2), b"")))
             reply = await asyncio.to_thread(tls_socket.recv, 1000)
-        assert "version 1 is not supported" in decode(reply[4:], wire.Failure).error.message
+        assert "the peer supports 1 to 2" in decode(reply[4:], wire.Failure).error.message
 
 
 def test_removed_member_loses_its_pooled_connection(run_scenario):

@@ -12,6 +12,7 @@ from consentry.policy import evaluation
 from consentry.policy.document import parse_policy
 from consentry.runs import drafting
 from tests.support.simulator.alliance import planner
+from tests.support.simulator.alliance.data import TABLES
 from tests.support.simulator.alliance.scenarios import start_workload
 from tests.support.simulator.alliance.users import OFFICER, Analyst
 from tests.support.simulator.alliance.workload import MEMBERS, OWNERS, REQUESTER
@@ -28,6 +29,11 @@ def understate_uses(request):
 def change_query(request):
     plan = create_plan(request)
     return replace(plan, queries=tuple(replace(q, sql=f" {q.sql}") for q in plan.queries))
+
+
+def reorder_fragments(request):
+    plan = create_plan(request)
+    return replace(plan, fragments=plan.fragments[::-1])
 
 
 def refuse_sql(request):
@@ -132,14 +138,19 @@ def test_approval_of_an_earlier_format_is_evaluated_again(monkeypatch, has_group
 
 
 @pytest.mark.parametrize(
-    ("members", "expected_state"), [(MEMBERS, "ready"), (OWNERS[:1], "refused")]
+    ("members", "new_planner", "expected_state"),
+    [
+        (MEMBERS, reorder_fragments, "ready"),
+        (OWNERS[:1], change_query, "ready"),
+        (OWNERS[:1], reorder_fragments, "refused"),
+    ],
 )
-def test_new_run_needs_one_plan_within_the_flows(monkeypatch, members, expected_state):
+def test_new_run_needs_one_plan_within_the_flows(monkeypatch, members, new_planner, expected_state):
     async def run_scenario():
         async with start_workload(0) as workload:
-            world, draft = workload.world, workload.create_draft(max_runs=2)
+            world, draft = workload.world, workload.create_draft(TABLES, max_runs=2)
             first = await finish_run(world, lambda analyst: analyst.submit(draft))
-            await upgrade_members(world, monkeypatch, members, change_query)
+            await upgrade_members(world, monkeypatch, members, new_planner)
             release_count = world.counts["released batches"]
             second = await finish_run(world, lambda item: item.start_run(first.status.contract_id))
             assert second.status.state == expected_state

@@ -8,6 +8,7 @@ from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
 from consentry.transport import framing, inbound
 from consentry.transport.interface import Lane
+from consentry.wire.versions import SUPPORTED_VERSIONS
 from tests.support.transport import (
     Block,
     Echo,
@@ -17,7 +18,7 @@ from tests.support.transport import (
     wait_until,
 )
 
-HELLO = framing.encode_frame(framing.HELLO, framing.PROTOCOL_VERSION, b"", bytes([Lane.NORMAL]))
+HELLO = framing.encode_hello(SUPPORTED_VERSIONS, bytes([Lane.NORMAL]))
 ECHO = framing.encode_frame(framing.REQUEST, 7, b"Echo", b"\x80")
 
 
