@@ -1,0 +1,259 @@
+"""Checks a history of client calls against the promises. All times are of one machine's clock."""
+
+import itertools
+import math
+from collections import Counter, defaultdict
+
+from tests.promises import model
+
+# The client decodes a result after it has accepted the last byte.
+_DECODING_SECONDS_MAX = 1.0
+_MAJORITY = 2
+
+
+class History:
+    def __init__(self, events):
+        self.calls, self.fetches, self._records = (defaultdict(list) for _ in range(3))
+        for event in sorted(events, key=lambda event: event["start"]):
+            self.calls[event["call"]].append(event)
+        self.analyses = {}  # The first submission of each idempotency key
+        for event in self.list_successes("submit"):
+            self.analyses.setdefault(event["key"], event)
+        self.origins = {event["key"]: event["origins"] for event in self.list_successes("status")}
+        for fetch in self.calls["fetch"]:
+            self.fetches[fetch["key"]].append(fetch)
+        for audit in self.list_successes("audit"):
+            for record in audit["records"]:
+                for contract_id in {None, record.get("contract_id")}:
+                    self._records[record["kind"], contract_id].append(
+                        record | {"bank": audit["bank"]}
+                    )
+
+    def list_successes(self, call):
+        return [event for event in self.calls[call] if "error" not in event]
+
+    def list_records(self, kind, analysis=None, **fields):
+        return _select(self._records[kind, analysis and analysis["contract_id"]], **fields)
+
+    def list_deliveries(self, analysis):
+        return [fetch for fetch in self.fetches[analysis["key"]] if "digest" in fetch]
+
+    def list_origins(self, analysis):
+        keys = self.origins.get(analysis["key"], ())
+        return [self.analyses[key] for key in keys if key in self.analyses]
+
+    def get_reinstatement(self, revocation):
+        scope = {field: revocation[field] for field in ("bank", "kind", "name")}
+        events = _select(self.calls["reinstate"], **scope)
+        later_events = (event for event in events if event["start"] >= revocation["end"])
+        return next(later_events, {"start": math.inf, "end": math.inf})
+
+
+def _select(items, **fields):
+    return [item for item in items if fields.items() <= item.items()]
+
+
+def _get_approvers(analysis):
+    return {analysis["bank"], *analysis["contract"]["owners"]}
+
+
+def _is_in_scope(analysis, revocation):
+    contract, name = analysis["contract"], revocation["name"]
+    return revocation["bank"] in _get_approvers(analysis) and {
+        "contract_id": name == analysis["contract_id"],
+        "purpose": name == contract["purpose"],
+        "table": revocation["bank"] in contract["owners"] and f".{name}" in contract["sql"],
+        "counterparty": name in _get_approvers(analysis) or name in contract["escrows"],
+        "escrow": name in contract["escrows"],
+    }.get(revocation["kind"], False)
+
+
+def check_releases(history, analysis):
+    """P1: each release is logged, within the contract, and after every approval and permit."""
+    contract, releases = analysis["contract"], history.list_records("release", analysis)
+    for record in releases + history.list_records("join_keys", analysis):
+        for bank in _get_approvers(analysis):
+            for kind, fields in ("approval", {}), ("permit", {"attempt_id": record["attempt_id"]}):
+                evidence = history.list_records(kind, analysis, bank=bank, **fields)
+                if not any(item["time"] <= record["time"] for item in evidence):
+                    yield f"{record['bank']} released without an earlier {kind} of {bank}"
+            needs_waiver = analysis["query"] == "waiver" and bank in contract["owners"]
+            if needs_waiver or contract["purpose"] == "review":
+                fields = {"bank": bank, "contract_id": analysis["contract_id"]}
+                calls = _select(history.calls["approve"], **fields)
+                calls = _select(calls, has_waiver=True) if needs_waiver else calls
+                if not any(call["start"] <= record["time"] for call in calls):
+                    yield f"{record['bank']} released before an officer of {bank} approved"
+                if _select(history.list_successes("reject"), **fields):
+                    yield f"{record['bank']} released although {bank} rejected"
+    for record in releases:
+        if record["destination"] not in contract["escrows"]:
+            yield f"{record['bank']} released to {record['destination']}, which is not an escrow"
+        if f".{record['table']}" not in contract["sql"] or model.PRIVATE_COLUMN in str(record):
+            yield f"{record['bank']} released a table or column that the query does not read"
+        if record["details"].get("retention") and not (
+            record["bank"] in model.RETAINING_BANKS
+            and record["destination"] in model.RETAINING_ESCROWS
+        ):
+            yield f"{record['bank']} allowed a retention that its policy lacks"
+    if history.list_records("join_keys", analysis) and "share_join_keys" not in contract:
+        yield "join keys were sent without share_join_keys"
+    if history.list_deliveries(analysis) and not history.origins.get(analysis["key"]):
+        for bank in set(contract["owners"]) - {record["bank"] for record in releases}:
+            yield f"a result was delivered without a release record of {bank}"
+
+
+def check_revocations(history, analysis):
+    """P2: nothing is released or delivered after an acknowledgment, also through a saved step."""
+    sources = [analysis, *history.list_origins(analysis)]
+    for source, revocation in itertools.product(sources, history.list_successes("revoke")):
+        if not _is_in_scope(source, revocation):
+            continue
+        approvals = history.list_records("approval", source, bank=revocation["bank"])
+        approved_at = min((record["time"] for record in approvals), default=0)
+        is_escrow = revocation["name"] in source["contract"]["escrows"]
+        # A later contract can be approved without the revoked escrow.
+        limit = revocation if is_escrow else history.get_reinstatement(revocation)
+        if approved_at >= limit["start"]:
+            continue
+        scope = "{bank} revoked {kind}={name}".format(**revocation)
+        for fetch in history.list_deliveries(analysis):
+            if max(fetch["start"], fetch["end"] - _DECODING_SECONDS_MAX) > revocation["end"]:
+                yield f"a result was delivered after {scope}"
+        for record in history.list_records("release", analysis) if source is analysis else ():
+            if record["time"] > revocation["end"] and record.get("byte_count"):
+                yield f"{record['bank']} released after {scope}"
+
+
+def check_decisions(history, analysis):
+    """P3: acknowledged decisions are in the audit trail after all nodes have restarted."""
+    for call, kind in ("approve", "approval"), ("reject", "rejection"):
+        for event in _select(history.list_successes(call), contract_id=analysis["contract_id"]):
+            if not history.list_records(kind, analysis, bank=event["bank"]):
+                yield f"the {kind} of {event['bank']} is lost"
+
+
+def check_outcome(history, analysis):
+    """P4: a key has one run, with one result or a final refusal that has a cause."""
+    fetches = history.fetches[analysis["key"]]
+    submissions = _select(history.list_successes("submit"), key=analysis["key"])
+    if len({event["run_id"] for event in submissions}) > 1:
+        yield "one idempotency key has several runs"
+    if len({fetch["digest"] for fetch in history.list_deliveries(analysis)}) > 1:
+        yield "fetches returned different results"
+    if not any(fetch["is_final"] and fetch.keys() & {"digest", "reason"} for fetch in fetches):
+        yield "the run has no outcome after the faults have ended"
+    for refusal in (fetch for fetch in fetches if "reason" in fetch):
+        if any(fetch["start"] > refusal["end"] for fetch in history.list_deliveries(analysis)):
+            yield "a result was delivered after a refusal"
+        if not _has_cause(history, analysis, refusal):
+            yield f"refused without a cause: {refusal['message']}"
+
+
+def _has_cause(history, analysis, refusal):
+    sources = [analysis, *history.list_origins(analysis)]
+    if refusal["reason"] in ("revoked", "no_trusted_escrow"):
+        return any(
+            _is_in_scope(source, event)
+            and event["start"] < refusal["end"]
+            and history.get_reinstatement(event)["end"] > source["start"]
+            for source, event in itertools.product(sources, history.calls["revoke"])
+        )
+    if refusal["reason"] == "input_unavailable":
+        return any(
+            event["bank"] in analysis["contract"]["owners"]
+            and event["start"] < refusal["end"]
+            and event["end"] > analysis["start"]
+            for event in _select(history.calls["change"], mode="purge", table=analysis["table"])
+        )
+    if refusal["reason"] == "rejected":
+        return bool(_select(history.calls["reject"], contract_id=analysis["contract_id"]))
+    return refusal["reason"] == "postcondition_failed"  # `check_result` compares it.
+
+
+def check_result(history, analysis, pooled):
+    """P4: the outcome is DuckDB's on whole snapshots that have every acknowledged change."""
+    for fetch in history.fetches[analysis["key"]]:
+        if "digest" not in fetch and fetch.get("reason") != "postcondition_failed":
+            continue
+        candidates = []
+        for bank in analysis["contract"]["owners"]:
+            changes = _select(history.calls["change"], bank=bank, table=analysis["table"])
+            releases = history.list_records("release", analysis, bank=bank)
+            pinned_by = min([fetch["end"], *(record["time"] for record in releases)])
+            oldest = max(item["version"] for item in changes if item["end"] < analysis["start"])
+            newest = max(item["version"] for item in changes if item["start"] < pinned_by)
+            candidates.append(range(oldest, newest + 1))
+        combinations = sorted(itertools.product(*candidates), key=sum)
+        outcome = fetch.get("digest") or fetch["reason"]
+        if not any(pooled.compute_outcome(analysis, item) == outcome for item in combinations):
+            yield f"the outcome {outcome} differs from DuckDB's on the versions {candidates}"
+        return
+
+
+def check_outages(history, analysis):
+    """P5: each fetch needs a new permit, and so a majority, of every approver."""
+    deliveries = history.list_deliveries(analysis)
+    for bank in _get_approvers(analysis):
+        permits = history.list_records("permit", analysis, bank=bank)
+        if sum("recipient" in record["details"] for record in permits) < len(deliveries):
+            yield f"{bank} has fewer delivery permits than the run has deliveries"
+        for fault, fetch in itertools.product(history.calls["fault"], deliveries):
+            is_within = fault["start"] < fetch["start"] and fetch["end"] < fault["end"]
+            if is_within and sum(member == bank for member, _ in fault["nodes"]) >= _MAJORITY:
+                yield f"a fetch succeeded while {bank} had no majority"
+
+
+def check_reuse(history, analysis):
+    """A saved step serves only the purposes of its terms, with all approvers of its origin."""
+    for origin in history.list_origins(analysis):
+        if analysis["contract"]["purpose"] not in origin["contract"]["reuse"]["purposes"]:
+            yield f"reused {origin['key']} for a purpose outside its terms"
+        if not _get_approvers(origin) <= _get_approvers(analysis):
+            yield f"reused {origin['key']} without all its approvers"
+
+
+def find_violations(history):
+    pooled = model.PooledModel(history.list_successes("change"))
+    violations = []
+    for key, analysis in history.analyses.items():
+        for promise, messages in [
+            ("P1", check_releases(history, analysis)),
+            ("P1", check_reuse(history, analysis)),
+            ("P2", check_revocations(history, analysis)),
+            ("P3", check_decisions(history, analysis)),
+            ("P4", check_outcome(history, analysis)),
+            ("P4", check_result(history, analysis, pooled)),
+            ("P5", check_outages(history, analysis)),
+        ]:
+            violations += (f"{promise} {key} ({analysis['query']}): {text}" for text in messages)
+    for event in history.list_successes("revoke"):
+        records = history.list_records("revocation", bank=event["bank"])
+        if not any(record["details"]["scope"].endswith(f" {event['name']}") for record in records):
+            violations.append("P3: {bank} lost its revocation of {kind}={name}".format(**event))
+    for event in _select(history.calls["revoke"], error="RevocationPendingError"):
+        violations.append("P2: {bank} got no acknowledgment for {kind}={name}".format(**event))
+    for event in _select(history.calls["submit"], error="InvalidContractError"):
+        violations.append("P4 {key} ({query}): invalid contract: {message}".format(**event))
+    return list(dict.fromkeys(violations))
+
+
+def count_evidence(history):
+    """Count what the history exercised. A count of 0 means that a check had no input."""
+    delivered = [item for item in history.analyses.values() if history.list_deliveries(item)]
+    details = [record["details"] for record in history.list_records("release")]
+    return {
+        **{f"results: {query}": len(_select(delivered, query=query)) for query in model.QUERIES},
+        **Counter(
+            f"refusals: {item['reason']}" for item in history.calls["fetch"] if "reason" in item
+        ),
+        **Counter(f"faults: {event['kind']}" for event in history.calls["fault"]),
+        **Counter(f"changes: {event['mode']}" for event in history.calls["change"]),
+        "revocations": len(history.list_successes("revoke")),
+        "reused steps": sum(map(bool, history.origins.values())),
+        "key sets": len(history.list_records("join_keys")),
+        "releases in buckets": sum(bool(item.get("buckets")) for item in details),
+        "releases of retained inputs": sum(
+            bool(item.get("retention", {}).get("reused_columns")) for item in details
+        ),
+    }

@@ -1,0 +1,275 @@
+"""Calls the public client from several threads, and records each call with its outcome."""
+
+import itertools
+import json
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from random import Random
+
+import duckdb
+import msgspec
+
+import consentry
+from tests.promises import model
+from tests.promises.cluster import NODE_COUNT
+from tests.promises.model import BANKS
+
+_TIMEOUT_SECONDS = 90
+_BATCH_ROW_COUNT = 2500
+_CHANGE_MODES = ["append"] * 8 + ["delete", "purge", "undo", "replace"]
+
+
+def create_policy(bank):
+    rule = {"name": "fraud", "when": 'contract.purpose.startsWith("fraud")', "action": "approve"}
+    term = {"table": "*", "retention": "1h"} | {
+        field: ["*"] for field in ("columns", "escrows", "purposes")
+    }
+    return {
+        "trusted_escrows": ["*"],
+        "host_for": ["*"],
+        "rules": [rule | {"allow_join_keys": True}],
+        "tables": {"balances": {"min_group_size": model.GROUP_SIZE, "subject": "account_id"}},
+        "retained_inputs": [term | {"escrows": model.RETAINING_ESCROWS}]
+        if bank in model.RETAINING_BANKS
+        else [],
+    }
+
+
+class Workload:
+    def __init__(self, cluster, history_file):
+        self._cluster = cluster
+        self._history_file = history_file
+        self._lock = threading.Lock()
+        self._stopped = threading.Event()
+        self._counter = itertools.count()
+        self._purposes = ["fraud_a", "fraud_b"]  # A revoked one is replaced.
+        self._analyses = []
+        self._changes = {}  # By bank and table
+
+    @contextmanager
+    def record_call(self, call, **fields):
+        event = {"call": call, "start": time.time(), **fields}
+        try:
+            yield event
+        except consentry.RefusedError as error:
+            event |= {"error": "RefusedError", "reason": error.reason, "message": str(error)}
+        except (consentry.ConsentryError, TimeoutError) as error:
+            event |= {"error": type(error).__name__, "message": str(error)}
+        with self._lock:
+            print(json.dumps({"end": time.time()} | event), file=self._history_file, flush=True)
+
+    def load_bank(self, bank):
+        for table in model.STATIC_TABLES:
+            rows = model.create_static_table(bank, table)
+            self._cluster.connect(bank, "admin").load_table(table, rows)
+        for table, day in itertools.product(["payments", "settled"], [0, 2, 4, 6]):
+            self._change_table(bank, table, "append", day=day, row_count=_BATCH_ROW_COUNT)
+        self._cluster.connect(bank, "officer").apply_policy(create_policy(bank))
+
+    def run_load(self, seed, duration_seconds, analyst_count, has_faults):
+        actors = [(self._run_analysis, 0.1)] * analyst_count
+        actors += [(self._repeat_calls, 0.5), (self._revoke_scope, 4)]
+        actors += [(self._change_payments, 6, bank) for bank in BANKS]
+        actors += [(self._review_contracts, 0.7, bank) for bank in BANKS]
+        actors += [(self._inject_fault, 4)] * has_faults
+
+        def run_actor(index):
+            random, (action, interval_seconds, *arguments) = (
+                Random(f"{seed}/{index}"),
+                actors[index],
+            )
+            try:
+                while not self._stopped.wait(random.uniform(0, 2 * interval_seconds)):
+                    action(random, *arguments)
+            finally:
+                self._stopped.set()
+
+        with ThreadPoolExecutor(len(actors)) as executor:
+            results = executor.map(run_actor, range(len(actors)))
+            try:
+                self._stopped.wait(duration_seconds)
+            finally:
+                self._stopped.set()
+            for _ in range(5):  # The requester's member decides before the others.
+                time.sleep(1)
+                for bank in BANKS:
+                    self._review_contracts(Random(seed), bank)
+            list(results)
+
+    def read_final_state(self):
+        """Restart all nodes at once, then read every table, run and audit trail."""
+        with self._record_fault("kill", list(itertools.product(BANKS, range(NODE_COUNT)))):
+            pass
+        for bank in BANKS * 2:
+            self._review_contracts(Random(0), bank)
+            contract = {"purpose": "fraud_final", "owners": [bank], "escrows": [bank]}
+            self._submit(self._describe_analysis(bank, "rows", "payments", {"day": 0}, contract))
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(lambda item: self._fetch(item, is_final=True), self._analyses))
+        for bank in BANKS:
+            with self.record_call("audit", bank=bank) as event:
+                records = self._cluster.connect(bank, "auditor").iter_audit_records()
+                event["records"] = msgspec.to_builtins(list(records))
+
+    def _describe_analysis(self, bank, query, table, values, contract, has_literals=False):
+        key = f"key_{next(self._counter)}"  # Also the label of its saved step
+        sql = model.QUERIES[query].format(table=table, step=key)
+        values = {name: value for name, value in values.items() if f"${name}" in sql}
+        for name, value in values.items() if has_literals else ():
+            sql = sql.replace(f"${name}", repr(value))
+        purposes = sorted({contract["purpose"], self._purposes[0]})
+        contract |= {"sql": sql, "parameters": {} if has_literals else values} | {
+            "save": {"reuse": {"save": [key], "purposes": purposes, "recipients": BANKS}},
+            "shared_keys": {"share_join_keys": ["watchlist.account_id"]},
+            "trace": {"share_join_keys": [f"{table}.payee_id"]},
+            "omitted_groups": {"omit_small_groups": True},
+        }.get(query, {})
+        names = {"bank": bank, "key": key, "query": query, "table": table}
+        return names | {"values": values, "contract": contract}
+
+    def _run_analysis(self, random):
+        query = random.choice([*model.QUERIES, "reuse", "reuse", "join"])
+        bank, escrows = random.choice(BANKS), random.sample(BANKS, random.choice([1, 1, 2]))
+        owners = random.sample(BANKS, random.randint(2, 3))
+        if query in ("save", "reuse"):
+            bank, owners, escrows = random.choice(BANKS[:3]), BANKS[:2], [random.choice(BANKS[1:3])]
+        elif "groups" in query:  # The requester's rows would not count toward a group's size.
+            bank = random.choice([other for other in BANKS if other not in owners])
+        values = {
+            "amount": random.choice([0, 500, 900, random.randrange(1000)]),
+            "day": random.choice([0, 0, 3, 6]),
+            "account": random.randrange(80),
+            "channel": random.choice(["wire", "card", "none"]),
+        }
+        purpose = "review" if random.random() < 0.07 else random.choice(self._purposes)
+        contract = {"purpose": purpose, "owners": owners, "escrows": escrows}
+        table, has_literals = random.choice(["payments", "settled"]), random.random() < 0.5
+        analysis = self._describe_analysis(bank, query, table, values, contract, has_literals)
+        if self._submit(analysis):
+            self._fetch(analysis)
+
+    def _submit(self, analysis):
+        fields = {name: value for name, value in analysis.items() if name != "run"}
+        with self.record_call("submit", **fields) as event:
+            analyst = self._cluster.connect(analysis["bank"])
+            run = analyst.submit(analysis["contract"], analysis["key"])
+            event |= {"run_id": run.run_id, "contract_id": run.contract_id}
+            if analysis.setdefault("run", run) is run:
+                self._analyses.append(analysis)
+        return "error" not in event
+
+    def _fetch(self, analysis, is_final=False):
+        with self.record_call("fetch", key=analysis["key"], is_final=is_final) as event:
+            result = analysis["run"].fetch_result(_TIMEOUT_SECONDS)
+            event |= {"end": time.time(), "digest": model.compute_digest(result)}
+        if is_final:
+            with self.record_call("status", key=analysis["key"]) as event:
+                event["origins"] = analysis["run"].get_status().reused_intermediates
+
+    def _repeat_calls(self, random):
+        if self._analyses:
+            random.choice([self._submit, self._fetch])(random.choice(self._analyses[-30:]))
+
+    def _review_contracts(self, random, bank):
+        officer, pending = self._cluster.connect(bank, "officer"), []
+        with self.record_call("list_pending", bank=bank):
+            pending = officer.list_pending()
+        for item in pending:
+            fields = {"bank": bank, "contract_id": item.contract_id}
+            if random.random() < 0.1:
+                with self.record_call("reject", **fields):
+                    officer.reject(item.contract_id, "No legal basis")
+                continue
+            for has_waiver in (False, True):
+                with self.record_call("approve", has_waiver=has_waiver, **fields) as event:
+                    officer.approve(item.contract_id, waive_group_size=has_waiver)
+                if event.get("error") != "InvalidContractError":
+                    break
+
+    def _revoke_scope(self, random):
+        if not self._analyses:
+            return
+        saving = [item for item in self._analyses[-60:] if item["query"] == "save"]
+        analysis = random.choice(self._analyses[-4:] + saving[-2:])
+        contract = analysis["contract"]
+        scopes = [("contract_id", analysis["run"].contract_id)] * 8 + [
+            ("purpose", random.choice(self._purposes)),
+            ("table", analysis["table"]),
+            ("retention", analysis["table"]),
+            ("counterparty", analysis["bank"]),
+            ("escrow", contract["escrows"][0]),
+        ]
+        (kind, name), bank = random.choice(scopes), random.choice(contract["owners"])
+        officer = self._cluster.connect(bank, "officer")
+        fields = {"bank": bank, "kind": kind, "name": name}
+        self._retry_call("revoke", fields, lambda: officer.revoke(in_advance=True, **{kind: name}))
+        if kind == "purpose":
+            self._purposes[self._purposes.index(name)] = f"fraud_{next(self._counter)}"
+        elif kind != "contract_id":
+            self._retry_call("reinstate", fields, lambda: officer.reinstate(**{kind: name}))
+        self._fetch(analysis)
+
+    def _retry_call(self, call, fields, function):
+        """Record one event for all tries, which ends with the acknowledgment."""
+        with self.record_call(call, **fields) as event:
+            while True:
+                try:
+                    result = function()
+                    break
+                except (TimeoutError, consentry.UnavailableError, consentry.RevocationPendingError):
+                    if time.time() > event["start"] + _TIMEOUT_SECONDS:
+                        raise
+        return None if "error" in event else result
+
+    def _change_payments(self, random, bank):
+        mode, changes = random.choice(_CHANGE_MODES), self._changes[bank, "payments"]
+        fields = {"day": random.choice([3, 7, 8, 9, 10]), "row_count": random.choice([1, 30, 400])}
+        if mode in ("delete", "purge"):
+            conditions = [f"payee_id = {random.randrange(40)}", f"day = {random.randint(8, 11)}"]
+            fields = {"where": random.choice(conditions)}
+        elif mode == "undo":
+            if changes[-1]["mode"] != "append":
+                return
+            fields = {"undone_version": len(changes) - 1}
+        elif mode == "replace":
+            fields = {"day": 5, "row_count": 3 * _BATCH_ROW_COUNT}
+        self._change_table(bank, "payments", mode, **fields)
+
+    def _change_table(self, bank, table, mode, **fields):
+        admin = self._cluster.connect(bank, "admin")
+        changes = self._changes.setdefault((bank, table), [])
+        change = {"bank": bank, "table": table, "mode": mode, "version": len(changes), **fields}
+        if "row_count" in change:
+            change.setdefault("first_id", len(changes) * 10_000)
+
+        def send_change():
+            if mode == "undo":
+                loads = admin.list_loads(table)  # An earlier try may have taken effect.
+                is_listed = changes[-1]["load_id"] in [load.load_id for load in loads]
+                return not is_listed or admin.undo_load(table, changes[-1]["load_id"])
+            if "where" in change:
+                return admin.delete_rows(table, change["where"], purge=mode == "purge")
+            with duckdb.connect() as database:
+                rows = database.sql(model.select_payments(bank, change)).to_arrow_table()
+            return admin.load_table(table, rows, mode, idempotency_key=f"load_{len(changes)}")
+
+        result = self._retry_call("change", change, send_change)
+        assert result, f"{change} was not acknowledged; the history has the error"
+        changes.append(change | {"load_id": getattr(result, "snapshot_id", None)})
+
+    def _inject_fault(self, random):
+        bank, node_count = random.choice(BANKS), random.choice([1, 1, 1, 2, 3])
+        kind = random.choice(self._cluster.fault_kinds + ["erase"] * (node_count == 1))
+        indexes = random.sample(range(NODE_COUNT), node_count)
+        with self._record_fault(kind, [(bank, index) for index in indexes]):
+            time.sleep(random.uniform(0.5, 6))
+
+    @contextmanager
+    def _record_fault(self, kind, node_ids):
+        with (
+            self._cluster.inject_fault(kind, node_ids),
+            self.record_call("fault", kind=kind, nodes=node_ids),
+        ):
+            yield
