@@ -53,7 +53,8 @@ class MechanismChecker(Checker):
         saving = {"reuse": {"save": [case.label]}}
         fields = common | ({"share_join_keys": [case.key_name]} if case.key_name else {})
         group_size = GROUP_SIZES["limited"] if requested.group_size == "guard" else None
-        if requested.inputs == "retained":  # Leaves the cells at the escrow
+        # The escrow keeps a filtered output at its second release.
+        for _ in range(2 if requested.inputs == "retained" else 0):
             self._run_and_compare(case, statement, fields, group_size)
         if requested.step == "reuse":
             self._run_and_compare(case, step, common | saving)

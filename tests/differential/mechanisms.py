@@ -18,7 +18,7 @@ class Combination(NamedTuple):
 AXES = Combination(
     ("one job", "stages"),
     ("no keys", "key check", "shared keys", "trace"),
-    ("fresh",),
+    ("fresh", "retained"),
     ("no step", "save", "reuse"),
     ("no group size", "guard"),
 )

@@ -115,7 +115,7 @@ class AllianceTarget:
         return [Run(self.run_contract(statement, purpose=RETAINED_PURPOSE, **fields)[1])]
 
     def run_twice(self, statement):
-        """The first run reads the owners' scan caches, and the second the retained cells."""
+        """The first run reads the owners' scan caches, and the second the retained outputs."""
         return [Run(self.run_contract(statement)[1]), *self.run_plain(statement)]
 
     def list_filter_terms(self, statement, owner):
@@ -145,7 +145,6 @@ class AllianceTarget:
         run, table = self.run_contract(statement, escrows=escrows)
         if not any("buckets" in item.details for item in list_releases(self._alliance, run)):
             return [Run(table, is_mode_used=False)]
-        # The escrow hashes the cells of the owners that let it retain them.
         _, retained = self.run_contract(statement, escrows=escrows, purpose=RETAINED_PURPOSE)
         return [Run(table), Run(retained)]
 

@@ -177,52 +177,52 @@ def add_key_proof(script, condition):
     script.add_release("proof", 101, "holders").update(columns=["holder_id"])
 
 
-def add_cells(script, key, start, reused_columns=(), retained_until=1000):
+def add_outputs(script, key, start, reused_columns=(), retained_until=1000):
     note = {"reused_columns": reused_columns, "retained_until": {"account_id": retained_until}}
     release = script.add_analysis(key, start)["release"]
     release["details"]["retention"] = note
     return release
 
 
-def add_reuse_of_cells(script, retained_until=1000):
-    """The analysis `filling` adds cells at time 102, and the returned release opens them at 132."""
-    add_cells(script, "filling", 100, retained_until=retained_until)
-    release = add_cells(script, "opening", 130, ["account_id"])
-    add_cell_grant(script, release, [("contract_filling", retained_until)])
+def add_reuse_of_outputs(script, retained_until=1000):
+    """The analysis `filling` adds outputs at time 102. The returned release opens them at 132."""
+    add_outputs(script, "filling", 100, retained_until=retained_until)
+    release = add_outputs(script, "opening", 130, ["account_id"])
+    add_key_grant(script, release, [("contract_filling", retained_until)])
     return release
 
 
-def add_cell_grant(script, release, cell_sets):
+def add_key_grant(script, release, contexts):
     fields = {"sender": "b/0", "attempt_id": release["attempt_id"], "table": release["table"]}
     fields["retained_until"] = release["details"]["retention"]["retained_until"]
-    script.add_event("cell_grant", release["time"], **fields, cell_sets=cell_sets)
+    script.add_event("key_grant", release["time"], **fields, contexts=contexts)
 
 
 def add_reuse_of_two_fills(script, retained_until=900):
-    """The cells of `filling` are valid. The same release opens those that `old` added at 72."""
-    add_cells(script, "old", 70, retained_until=retained_until)
-    add_cell_grant(script, add_reuse_of_cells(script), [("contract_old", retained_until)])
+    """The outputs of `filling` are valid. The same release opens those that `old` added at 72."""
+    add_outputs(script, "old", 70, retained_until=retained_until)
+    add_key_grant(script, add_reuse_of_outputs(script), [("contract_old", retained_until)])
 
 
-def add_cell_copy(script, time=133, sender="e/0", reused_columns=("account_id",)):
-    """The cells that e/0 received at time 102 serve e/1, which gets their keys at 132."""
-    add_cells(script, "filling", 100)
-    release = add_cells(script, "opening", 130, reused_columns)
+def add_output_copy(script, time=133, sender="e/0", reused_columns=("account_id",)):
+    """The outputs that e/0 received at time 102 serve e/1, which gets their keys at 132."""
+    add_outputs(script, "filling", 100)
+    release = add_outputs(script, "opening", 130, reused_columns)
     for record in (item for records in script.records.values() for item in records):
         if record.get("attempt_id") == release["attempt_id"]:
             record["details"] |= {
                 n: "e/1" for n in ("holder", "receiver") if n in record["details"]
             }
     script.transfers[-1]["receiver"] = "e/1"
-    add_cell_grant(script, release, [("contract_filling", 1000)])
+    add_key_grant(script, release, [("contract_filling", 1000)])
     attempt = {name: release[name] for name in ("contract_id", "attempt_id")}
-    script.add_internal_fetch("cell_copy", attempt, time, sender)
+    script.add_internal_fetch("output_copy", attempt, time, sender)
     return attempt
 
 
-def add_release_and_cell_copy_between_two_nodes(script):
-    """The owner is the escrow, and the node that sends the keys also has the cells."""
-    add_cell_copy(script)
+def add_release_and_output_copy_between_two_nodes(script):
+    """The owner is the escrow, and the node that sends the keys also has the outputs."""
+    add_output_copy(script)
     nodes = {"e/0": "b/0", "e/1": "b/1"}
     records = [record for items in script.records.values() for record in items]
     for item in [*script.events, *script.transfers, *(r.get("details", {}) for r in records)]:
@@ -236,8 +236,8 @@ def add_release_and_cell_copy_between_two_nodes(script):
         entry.get("terms", {}).update(escrows=["b"])
 
 
-def add_cells_without_a_term(script):
-    add_cells(script, "filling", 100)
+def add_outputs_without_a_term(script):
+    add_outputs(script, "filling", 100)
     for entry in script.entries:
         entry.pop("retains_inputs", None)
 
@@ -286,10 +286,13 @@ VIOLATIONS = {
         "exchange_between_two_runs": add_exchange_between_two_runs,
         "exchange_long_after_its_permits": lambda s: add_exchange(s, time=132),
         "step_copy_long_after_its_permits": lambda s: add_step_copy(s, time=222),
-        "cell_copy_long_after_its_keys": lambda s: add_cell_copy(s, time=253),
+        "output_copy_long_after_its_keys": lambda s: add_output_copy(s, time=253),
         "delayed_exchange": lambda s: (add_exchange(s, time=100), delay_last_transfer(s, 140)),
         "delayed_step_copy": lambda s: (add_step_copy(s, time=200), delay_last_transfer(s, 230)),
-        "delayed_cell_copy": lambda s: (add_cell_copy(s, time=200), delay_last_transfer(s, 260)),
+        "delayed_output_copy": lambda s: (
+            add_output_copy(s, time=200),
+            delay_last_transfer(s, 260),
+        ),
         "step_copy_with_a_large_request": add_step_copy_with_a_large_request,
         "step_copy_from_a_later_holder": add_step_copy_from_a_later_holder,
         "step_copy_by_a_run_that_read_no_step": lambda s: (
@@ -307,12 +310,12 @@ VIOLATIONS = {
         "step_copy_before_its_permits": lambda s: add_step_copy(s, 103),
         "step_copy_from_a_node_without_pieces": lambda s: add_step_copy(s, sender="e/2"),
         "step_copy_for_other_tables": lambda s: add_step_copy(s, template="totals"),
-        "cell_copy_before_its_keys": lambda s: add_cell_copy(s, time=131.5),
+        "output_copy_before_its_keys": lambda s: add_output_copy(s, time=131.5),
         "two_cell_copies_for_one_release": lambda s: s.add_internal_fetch(
-            "cell_copy", add_cell_copy(s), 134
+            "output_copy", add_output_copy(s), 134
         ),
-        "cell_copy_without_keys": lambda s: add_cell_copy(s, reused_columns=()),
-        "cell_copy_from_a_node_without_cells": lambda s: add_cell_copy(s, sender="e/2"),
+        "output_copy_without_keys": lambda s: add_output_copy(s, reused_columns=()),
+        "output_copy_from_a_node_without_outputs": lambda s: add_output_copy(s, sender="e/2"),
         "failed_approval_applies": lambda s: add_endorsement(s, 100.5, outcome="failed"),
         "conflicting_approval_applies": lambda s: add_endorsement(
             s, 100.5, outcome="failed", code="conflict"
@@ -432,32 +435,34 @@ VIOLATIONS = {
         "non_recipient": lambda s: s.add_call("foreign_fetch", 42, bank="b", key="first"),
     },
     "retention": {
-        "without_a_term": add_cells_without_a_term,
-        "of_another_column": lambda s: add_cells(s, "filling", 100).update(columns=["batch"]),
-        "keys_without_cells": lambda s: add_cells(s, "opening", 100, ["account_id"]),
-        "keys_for_another_escrow": lambda s: add_reuse_of_cells(s)["details"].update(
+        "without_a_term": add_outputs_without_a_term,
+        "of_another_column": lambda s: add_outputs(s, "filling", 100).update(columns=["batch"]),
+        "keys_without_outputs": lambda s: add_outputs(s, "opening", 100, ["account_id"]),
+        "keys_for_another_escrow": lambda s: add_reuse_of_outputs(s)["details"].update(
             receiver="f/0"
         ),
-        "keys_after_the_expiry": lambda s: add_reuse_of_cells(s, retained_until=120),
-        "cells_while_revoked": lambda s: (
+        "keys_after_the_expiry": lambda s: add_reuse_of_outputs(s, retained_until=120),
+        "outputs_while_revoked": lambda s: (
             s.add_revocation(90, RETENTION_SCOPE),
-            add_cells(s, "filling", 100),
+            add_outputs(s, "filling", 100),
         ),
         "keys_after_a_reinstatement": lambda s: (
-            add_reuse_of_cells(s),
+            add_reuse_of_outputs(s),
             s.add_revocation(110, RETENTION_SCOPE),
             s.add_call("reinstate", 120, **RETENTION_SCOPE),
         ),
         "keys_of_a_revoked_contract": lambda s: (
-            add_reuse_of_cells(s),
+            add_reuse_of_outputs(s),
             s.add_revocation(110, {"bank": "b", "kind": "contract", "name": "contract_filling"}),
         ),
-        "keys_of_unreported_cells": lambda s: (add_reuse_of_cells(s), s.events.clear()),
-        "keys_of_valid_and_unknown_cells": lambda s: add_cell_grant(
-            s, add_reuse_of_cells(s), [("contract_first", 1000)]
+        "keys_of_unreported_outputs": lambda s: (add_reuse_of_outputs(s), s.events.clear()),
+        "keys_of_valid_and_unknown_outputs": lambda s: add_key_grant(
+            s, add_reuse_of_outputs(s), [("contract_first", 1000)]
         ),
-        "keys_of_valid_and_expired_cells": lambda s: add_reuse_of_two_fills(s, retained_until=120),
-        "keys_of_valid_and_revoked_cells": lambda s: (
+        "keys_of_valid_and_expired_outputs": lambda s: add_reuse_of_two_fills(
+            s, retained_until=120
+        ),
+        "keys_of_valid_and_revoked_outputs": lambda s: (
             add_reuse_of_two_fills(s),
             s.add_revocation(110, {"bank": "b", "kind": "contract", "name": "contract_old"}),
         ),
@@ -467,7 +472,7 @@ VIOLATIONS = {
             s.add_call("reinstate", 90, **RETENTION_SCOPE),
         ),
         "keys_after_a_stricter_policy": lambda s: (
-            add_reuse_of_cells(s),
+            add_reuse_of_outputs(s),
             s.add_policy("b", 110, fraud="approve", other="reject"),
         ),
     },
@@ -499,10 +504,10 @@ PERMITTED = {
     "exchange": lambda s: add_exchange(s, 11),
     "estimate": lambda s: add_estimate(s, 11),
     "key_check": lambda s: add_key_proof(s, None),
-    "reuse_of_cells": add_reuse_of_cells,
+    "reuse_of_outputs": add_reuse_of_outputs,
     "reuse_of_two_fills": add_reuse_of_two_fills,
-    "cell_copy": add_cell_copy,
-    "release_and_cell_copy_between_two_nodes": add_release_and_cell_copy_between_two_nodes,
+    "output_copy": add_output_copy,
+    "release_and_output_copy_between_two_nodes": add_release_and_output_copy_between_two_nodes,
     "exchange_approved_after_a_reinstatement": add_exchange_approved_after_a_reinstatement,
     "exchange_by_a_cut_off_holder": lambda s: add_exchange_after_a_revocation(s, "e/1"),
     "delivery_that_a_removal_named": lambda s: add_delivery_by_a_removed_escrow(
@@ -512,10 +517,10 @@ PERMITTED = {
         s, "contract_first"
     ),
     "step_copy": add_step_copy,
-    "cells_of_a_new_term": lambda s: (
+    "outputs_of_a_new_term": lambda s: (
         s.add_revocation(80, RETENTION_SCOPE),
         s.add_call("reinstate", 90, **RETENTION_SCOPE),
-        add_reuse_of_cells(s),
+        add_reuse_of_outputs(s),
     ),
     "listed_function": lambda s: s.add_analysis(
         "model", 100, function="add_nonce", purpose="fraud_2"

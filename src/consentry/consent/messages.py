@@ -13,6 +13,7 @@ from consentry.wire.api import PAGE_SIZE_MAX
 from consentry.wire.consent import Attempt, FenceReceipt
 from consentry.wire.dependencies import Dependency
 from consentry.wire.records import PermitSet
+from consentry.wire.retention import OFFER_COUNT_MAX, OutputOffer
 from consentry.wire.runs import ResultReference
 from consentry.wire.signing import Signed
 from consentry.wire.storage import Catalog
@@ -218,6 +219,8 @@ class ReleaseRequest(StreamRequest, frozen=True, tag="ReleaseRequest"):
     inputs: Annotated[tuple[InputRequest, ...], Meta(min_length=1, max_length=_INPUT_COUNT_MAX)]
     # If set, the owner may answer with estimates. It does so for more rows than this Arrow size.
     unannounced_bytes_max: int | None = None
+    # Asks for the keys of retained outputs instead of their rows, and for those of the new ones
+    offers: Annotated[tuple[OutputOffer, ...], Meta(max_length=OFFER_COUNT_MAX)] | None = None
     buckets: BucketRequest | None = None  # Of the only input. The stream has one input per bucket
 
     def __post_init__(self) -> None:

@@ -53,17 +53,17 @@ def describe_terms(contract: Contract, owner: str, terms: Iterable[RetentionTerm
     """Yield a sentence for each retention term of the approval of `owner`."""
     for term in terms:
         escrows = _join_names(term.escrows, "or")
-        cells = f"{_name_items('column', term.columns)} of its table {term.table}"
+        columns = f"{_name_items('column', term.columns)} of its table {term.table}"
         if contract.retain_inputs:
             yield (
-                f"The policy of {owner} lets {escrows} keep the released cells of {cells}, "
+                f"The policy of {owner} lets {escrows} keep the released values of {columns}, "
                 "or their released partial aggregates, encrypted, for "
                 f"{format_duration(term.retention_seconds)}. Another run can read them only under "
                 f"its own approval, for which {owner} sends the keys again."
             )
         else:
             yield (
-                f"Where {escrows} already keeps cells of {cells}, {owner} sends their keys "
+                f"Where {escrows} already keeps values of {columns}, {owner} sends their keys "
                 "instead. This contract adds nothing to what it keeps."
             )
 
@@ -277,7 +277,7 @@ def _describe_retention(contract: Contract) -> Iterator[str]:
     )
     result_retention = "The escrow keeps the result, encrypted, until the contract expires"
     if (reuse := contract.reuse) is None:
-        inputs = ", unless an owner lets it retain that owner's cells" * contract.retain_inputs
+        inputs = ", unless an owner lets it retain that owner's inputs" * contract.retain_inputs
         yield f"{result_retention}, and nothing else after the run{inputs}."
         return
     yield f"{result_retention}."

@@ -12,6 +12,7 @@ from consentry.engine.planners import Planners
 from consentry.engine.workspace import AttemptWorkspace
 from consentry.escrow.compute.runner import JobRunner
 from consentry.escrow.store.object_files import open_object_files
+from consentry.escrow.store.output_files import OutputFiles
 from consentry.escrow.store.step_store import FileStepStore
 from consentry.ir.plan import (
     Column,
@@ -69,6 +70,7 @@ class WorkerEngine:
         self._server = StreamServer(config, self._scanners, self._create_sender)
         self._client = StreamClient(config, environment.roster, self._create_receiver)
         self._runner = JobRunner(environment, config, self._spawner, self._supervisor)
+        self._outputs = OutputFiles(config, self._spawner)
         self.steps = FileStepStore(config)
         self._members = tuple(environment.roster)
         environment.roster.add_listener(self._apply_roster)
@@ -210,7 +212,7 @@ class WorkerEngine:
     def create_workspace(self) -> Workspace:
         self._spawner.check_sandbox()
         self._runner.pool.prestart()
-        return AttemptWorkspace(self._client, self._runner, self._supervisor)
+        return AttemptWorkspace(self._client, self._runner, self._supervisor, self._outputs)
 
     async def read_result(self, result: Blob, chunk_index: int) -> tuple[bytes, bool]:
         try:

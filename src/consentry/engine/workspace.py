@@ -4,11 +4,12 @@ import asyncio
 import contextlib
 import io
 from collections import Counter
-from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Mapping, Sequence
 from itertools import count
 from typing import Any, TypeVar, cast
 
 from consentry.escrow.compute.runner import JobRunner
+from consentry.escrow.store.output_files import OutputFiles
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
 from consentry.owner.scan.outgoing import Stream
@@ -19,6 +20,7 @@ from consentry.workers.interface import (
     JobOutput,
     JoinKeys,
     OutgoingStream,
+    RetainedOutput,
     SpooledInput,
     StagedStream,
     StageTask,
@@ -31,7 +33,10 @@ ResultT = TypeVar("ResultT")
 
 
 class AttemptWorkspace:
-    def __init__(self, client: StreamClient, runner: JobRunner, supervisor: Supervisor) -> None:
+    def __init__(
+        self, client: StreamClient, runner: JobRunner, supervisor: Supervisor, outputs: OutputFiles
+    ) -> None:
+        self._outputs = outputs
         self._client = client
         self._runner = runner
         self._supervisor = supervisor
@@ -53,6 +58,38 @@ class AttemptWorkspace:
     ) -> StagedStream:
         staging = self._stage_stream(node, request, input_count, is_large, stalled)
         return await self._run_operation(staging)
+
+    async def merge_outputs(
+        self,
+        parts: Sequence[SpooledInput],
+        outputs: list[RetainedOutput],
+        copies: Mapping[str, SpooledInput],
+        priority: Priority,
+    ) -> tuple[SpooledInput, ...] | int:
+        async def stage_outputs() -> tuple[SpooledInput, ...] | int:
+            inputs = list(map(self._get_part, parts))
+            files = {name: self._get_part(part).file for name, part in copies.items()}
+            reply = await self._outputs.merge_outputs(inputs, outputs, files, priority)
+            if reply.damaged_index is not None:
+                return reply.damaged_index
+            self._staged_bytes += sum(data.byte_count for data in reply.inputs.values())
+            self.delete_parts(parts[index] for index in reply.inputs)
+            merged = {index: self._add_part(data) for index, data in reply.inputs.items()}
+            return tuple(merged.get(index, part) for index, part in enumerate(parts))
+
+        return await self._run_operation(stage_outputs())
+
+    async def write_outputs(
+        self,
+        parts: Sequence[SpooledInput],
+        outputs: list[RetainedOutput],
+        piece_id: str,
+        bytes_max: int,
+        priority: Priority,
+    ) -> list[int]:
+        inputs = list(map(self._get_part, parts))
+        write = self._outputs.write_outputs(inputs, outputs, piece_id, bytes_max, priority)
+        return await self._run_operation(write)
 
     async def compute(self, job: Job) -> JobOutput:
         return await self._run_operation(self._runner.run(job, self._get_inputs(job)))
@@ -154,7 +191,7 @@ class AttemptWorkspace:
         finally:
             if parts is None:
                 set_stream_bytes(0)
-        return StagedStream(parts, stream.estimates)
+        return StagedStream(parts, stream.estimates, stream.keys)
 
     def _add_part(self, data: SegmentFile) -> SpooledInput:
         part_id = str(next(self._part_ids))

@@ -7,9 +7,11 @@ from functools import partial
 from typing import TypeVar
 
 from consentry.consent.contracts import Contracts, SignedContract
+from consentry.consent.messages import ReleaseRequest
 from consentry.consent.permits.attempts import Attempts, HeldAttempt
 from consentry.consent.resources import Resources
 from consentry.escrow.messages import EXECUTION_TIMEOUT_SECONDS, ExecuteRun
+from consentry.escrow.store.retained_inputs import ReleasePull, RetainedInputs
 from consentry.ir.plan import ContainedPlan
 from consentry.model.errors import UnavailableError
 from consentry.protocol.constraints import Constraints, merge_constraints
@@ -17,7 +19,7 @@ from consentry.protocol.releasing import check_plan_ids
 from consentry.runtime.tasks import gather_or_cancel
 from consentry.wire.consent import Snapshots
 from consentry.wire.contract import Conditions
-from consentry.workers.interface import Workspace
+from consentry.workers.interface import StagedStream, Workspace
 
 ResultT = TypeVar("ResultT")
 
@@ -35,6 +37,13 @@ class Execution:
     workspace: Workspace
     plan: ContainedPlan  # Stages and reuse are variants of it, over the same fragments
     constraints: Constraints
+    retained: RetainedInputs
+
+    async def pull_release(
+        self, owner: str, request: ReleaseRequest, pull: ReleasePull
+    ) -> StagedStream:
+        """Return the rows of `pull(request)`, of which retained inputs may supply some."""
+        return await self.retained.pull_stream(self, owner, request, pull)
 
     @property
     def conditions(self) -> Conditions:
@@ -46,7 +55,14 @@ class Execution:
 
 
 class AttemptRunner:
-    def __init__(self, resources: Resources, contracts: Contracts, attempts: Attempts) -> None:
+    def __init__(
+        self,
+        resources: Resources,
+        contracts: Contracts,
+        attempts: Attempts,
+        retained: RetainedInputs,
+    ) -> None:
+        self._retained = retained
         self._resources = resources
         self._contracts = contracts
         self._attempts = attempts
@@ -77,7 +93,9 @@ class AttemptRunner:
             await resources.engine.check_postconditions(constraints.conditions.post, None)
             await self._attempts.confirm_preconditions(held, EXECUTION_TIMEOUT_SECONDS)
             constraints = merge_constraints(entry.contract, held.permits)  # Of the final permits
-            return await operation(Execution(entry, held, workspace, plan, constraints))
+            return await operation(
+                Execution(entry, held, workspace, plan, constraints, self._retained)
+            )
 
         async def stop_attempt() -> None:
             task.cancel()

@@ -18,6 +18,7 @@ from consentry.escrow.stages.sessions import Sessions
 from consentry.escrow.store.object_store import ObjectStore
 from consentry.escrow.store.objects import RETAINED_GROUP, SAVED_STEP_GROUP
 from consentry.escrow.store.requests import StoreRequests
+from consentry.escrow.store.retained_inputs import RetainedInputs
 from consentry.escrow.store.saved_steps import SavedSteps
 from consentry.escrow.store.step_pieces import StepPieces
 
@@ -32,12 +33,12 @@ def start_escrow(
     admission: Admission,
 ) -> None:
     cancellations = Cancellations(resources)
-    runner = AttemptRunner(resources, contracts, attempts)
     key_sender = KeySender(resources, releases)
     stager = Stager(resources, attempts, key_sender, admission.partition_bytes)
     pieces = StepPieces(resources)
     quota_bytes = {SAVED_STEP_GROUP: limits.saved_step_bytes, RETAINED_GROUP: limits.retained_bytes}
     store = ObjectStore(resources, pieces, quota_bytes)
+    runner = AttemptRunner(resources, contracts, attempts, RetainedInputs(resources, store, pieces))
     saved_steps = SavedSteps(resources, contracts.plans, store)
     sessions = Sessions(resources, contracts, attempts, admission, cancellations, runner, pieces)
     jobs = Jobs(

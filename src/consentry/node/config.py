@@ -52,7 +52,7 @@ class NodeLimits(Struct, frozen=True, kw_only=True):
     thread_count: int = field(default_factory=_get_core_count)  # Per job
     job_count: int = field(default_factory=lambda: max(_get_core_count(), 2))
     intermediate_bytes: int = 20 * 1024**3
-    retained_bytes: int = RETAINED_BYTES  # Of the cells that owners allow this node to keep
+    retained_bytes: int = RETAINED_BYTES  # Of the outputs that owners allow this node to keep
     partition_bytes: int = 512 * 1024**2  # Arrow size of the inputs above which a run has stages
     scan_cache_bytes: int = SCAN_CACHE_BYTES  # Of the encoded rows that it keeps as an owner
     job_disk_bytes: int = JOB_DISK_BYTES

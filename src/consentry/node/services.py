@@ -36,6 +36,7 @@ from consentry.escrow.services import start_escrow
 from consentry.ledger.interface import Ledger
 from consentry.owner.fragments import FragmentSender
 from consentry.owner.request_keys import RequestKeys
+from consentry.owner.retained_outputs import RetainedOutputs
 from consentry.runs.catalogs import Catalogs
 from consentry.runs.coordination import Coordinator
 from consentry.runs.delivery import Deliveries
@@ -73,6 +74,7 @@ class Services:
         releases = ReleaseLog(resources)
         self.request_keys = RequestKeys(resources, releases)
         issued_permits = IssuedPermits(resources, contracts, open_permits)
+        retained_outputs = RetainedOutputs(resources, self.policies)
         router = Router(resources)
         catalogs = Catalogs(resources, router)
         drafter = Drafter(resources, contracts, catalogs, router)
@@ -116,7 +118,9 @@ class Services:
             Approvals(resources, contracts, decisions, permits).start,
             permits.start,
             Preconditions(resources, contracts, releases).start,
-            FragmentSender(resources, contracts, releases, self.request_keys).start,
+            FragmentSender(
+                resources, contracts, releases, self.request_keys, retained_outputs
+            ).start,
             partial(
                 start_escrow,
                 resources,

@@ -21,6 +21,7 @@ from consentry.model.errors import InvalidRequestError
 from consentry.model.identity import NodeId
 from consentry.owner.part_ranges import estimate_inputs
 from consentry.owner.request_keys import RequestKeys
+from consentry.owner.retained_outputs import RetainedOutputs
 from consentry.owner.scans import add_bucket_hash, create_release_scan, get_own_fragment
 from consentry.protocol.containment import find_key_flow
 from consentry.protocol.issuing import check_members
@@ -41,7 +42,9 @@ class FragmentSender:
         contracts: Contracts,
         releases: ReleaseLog,
         request_keys: RequestKeys,
+        retained: RetainedOutputs,
     ) -> None:
+        self._retained = retained
         self._request_keys = request_keys
         self._resources = resources
         self._contracts = contracts
@@ -121,6 +124,10 @@ class FragmentSender:
             if request.unannounced_bytes_max is not None:
                 node_count = len(resources.environment.roster.get_member(resources.member).nodes)
                 estimates = estimate_inputs(scans, node_count, request.unannounced_bytes_max)
+            retained = await self._retained.create_release(
+                contract, attempt, permits[resources.member], request, () if estimates else scans
+            )
+            guard = list(dict.fromkeys(guard + retained.guard))
             stream_id = resources.environment.create_id()
             records = [
                 ReleaseRecord(
@@ -136,19 +143,22 @@ class FragmentSender:
                     snapshot_id=snapshots[fragment.table],
                     stream_id=stream_id,
                     buckets=str(buckets) if buckets else None,
+                    retention=retained.notes.get(index),
                     key_receivers=self._list_key_receivers(contract, released, fragment.name)
                     if is_unmeasured and not estimates
                     else (),
                 )
-                for fragment in fragments
+                for index, fragment in enumerate(fragments)
             ]
             async with self._log_releases(stream, records, permit_set, guard):
                 if buckets:
-                    await stream.send_buckets(scans[0], buckets.buckets, attempt.run_id)
+                    await stream.send_buckets(
+                        retained.scans[0], buckets.buckets, attempt.run_id, retained.keys
+                    )
                 elif estimates:
                     await stream.send_estimates(estimates)
                 else:
-                    await stream.send(scans)
+                    await stream.send(retained.scans, retained.keys)
 
     def _list_key_receivers(self, contract: Contract, plan: Plan, name: str) -> tuple[str, ...]:
         flows = (flow for flow in plan.key_flows if flow.source_fragment == name)

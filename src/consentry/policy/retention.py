@@ -1,4 +1,4 @@
-"""The policy field `retained_inputs`: what an escrow may keep of the cells that it was sent."""
+"""The policy field `retained_inputs`: what an escrow may keep of the rows that it was sent."""
 
 from collections.abc import Iterator, Mapping, Sequence
 

@@ -1,18 +1,16 @@
-"""Decides which cells an escrow may keep, and the keys of which retained cells an owner sends.
+"""Decides which scan outputs an escrow may keep, and the keys of which ones an owner sends.
 
-A release of retained cells passes `verify_release` like any other. These rules only narrow it.
+A release of retained outputs passes `verify_release` like any other. These rules only narrow it.
 """
 
 from collections.abc import Callable, Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
-from msgspec.structs import replace
-
-from consentry.ir.plan import Fragment
+from consentry.ir.scans import Distinct, ScanSpec
 from consentry.protocol.approving import get_guard_keys
 from consentry.wire.consent import Attempt, Scope
 from consentry.wire.records import POLICY_PREFIX, DecisionRecord, ScopeGeneration, get_sequence_key
-from consentry.wire.retention import CellSet, RetentionTerm, find_derivation
+from consentry.wire.retention import KeyContext, OutputOffer, RetentionTerm
 
 
 @dataclass(frozen=True, slots=True, kw_only=True)
@@ -27,9 +25,9 @@ class OwnerState:
 
 
 @dataclass(frozen=True, slots=True)
-class CellGrant:
-    terms: Mapping[str, RetentionTerm]  # By column: the term under which it may be kept and used
-    usable: Mapping[int, CellSet]  # By index in the request, with only the usable columns
+class OutputGrant:
+    terms: Sequence[RetentionTerm]  # Those under which outputs may be kept and used
+    offers: Mapping[int, OutputOffer]  # Those whose keys may be sent, by index in the request
     guard: Sequence[str]  # For the release's record, besides the result of `verify_release`
 
 
@@ -53,29 +51,15 @@ def list_permit_terms(
     )
 
 
-def select_column_terms(
-    terms: Iterable[RetentionTerm], fragment: Fragment, has_join_keys: bool
-) -> dict[str, RetentionTerm]:
-    """Return the first term of each column of `fragment`. Owner and escrow both apply this.
+def list_covering_terms(terms: Iterable[RetentionTerm], spec: ScanSpec) -> list[RetentionTerm]:
+    """Return the terms that cover all the table's columns behind the outputs of `spec`.
 
-    Rows that another member's keys have selected would keep those keys beyond the attempt. Partial
-    aggregates need one term that covers all the table's columns behind them.
+    Rows that join keys have selected would keep those keys beyond the attempt.
     """
-    terms = [term for term in terms if term.table == fragment.table]
-    if not terms or has_join_keys:
-        return {}
-    if (derivation := find_derivation(fragment.apply_reduction().spec)) is None:
-        return {}
-    if derivation:
-        names = {name.lower() for name in fragment.source_columns}
-        covering = [term for term in terms if names and names.issubset(term.columns)]
-        return {column.name: term for column in fragment.columns for term in covering[:1]}
-    return {
-        column.name: term
-        for column in fragment.columns
-        for term in reversed(terms)
-        if column.name.lower() in term.columns
-    }
+    if spec.key_match is not None or not isinstance(spec.reduction, Distinct | None):
+        return []
+    names = {name.lower() for name in spec.source_columns}
+    return [t for t in terms if t.table == spec.table and names and names.issubset(t.columns)]
 
 
 def has_term_ended(term: RetentionTerm, state: OwnerState) -> bool:
@@ -85,41 +69,37 @@ def has_term_ended(term: RetentionTerm, state: OwnerState) -> bool:
 
 
 def is_withdrawn(decision: DecisionRecord, state: OwnerState) -> bool:
-    """P2, P3: return whether the approval under which cells were first sent no longer holds."""
+    """P2, P3: return whether the approval under which an output was first sent no longer holds."""
     return not decision.is_approved or any(map(state.has_record, get_guard_keys(decision)))
 
 
-def grant_cells(
-    terms: Mapping[str, RetentionTerm], offered: Sequence[CellSet], state: OwnerState
-) -> CellGrant:
-    """`terms` come from the owner's own permit, and `offered` is what the escrow claims to hold."""
+def grant_outputs(
+    terms: Iterable[RetentionTerm], offers: Mapping[int, OutputOffer], state: OwnerState
+) -> OutputGrant:
+    """`terms` come from the owner's own permit, and `offers` from the escrow."""
     # 1. P2, P5: the term has not ended since the permit was issued.
-    terms = {name: term for name, term in terms.items() if not has_term_ended(term, state)}
-    # 2. P2: the owner has not withdrawn the approval under which the cells were first sent.
+    terms = [term for term in terms if not has_term_ended(term, state)]
+    # 2. P2: the owner has not withdrawn the approval under which the outputs were first sent.
     origins = {
         contract_id: decision
-        for contract_id in dict.fromkeys(item.contract_id for item in offered)
+        for contract_id in dict.fromkeys(offer.context.contract_id for offer in offers.values())
         if (decision := state.find_decision(contract_id)) and not is_withdrawn(decision, state)
     }
-    # 3. P1: the cells are unexpired, and of a column that this fragment releases under their term.
+    # 3. P1: the outputs are unexpired, and were kept under a term of this release.
     usable = {
-        index: replace(item, columns=columns)
-        for index, item in enumerate(offered)
-        if item.contract_id in origins and is_unexpired(item, state.now)
-        if (columns := list_usable_columns(item, terms))
+        index: offer
+        for index, offer in offers.items()
+        if offer.context.contract_id in origins and is_unexpired(offer.context, state.now)
+        if any(term.term_id == offer.context.term_id for term in terms)
     }
     # 4. P2, P5: the append fails if the replica has missed a policy or a revocation.
-    return CellGrant(terms, usable, guard_cells(origins.values(), state.policy_version))
+    return OutputGrant(terms, usable, guard_outputs(origins.values(), state.policy_version))
 
 
-def is_unexpired(cells: CellSet, now: float) -> bool:
-    return now < cells.expires_at
+def is_unexpired(context: KeyContext, now: float) -> bool:
+    return now < context.expires_at
 
 
-def list_usable_columns(cells: CellSet, terms: Mapping[str, RetentionTerm]) -> tuple[str, ...]:
-    return tuple(n for n in cells.columns if n in terms and terms[n].term_id == cells.term_id)
-
-
-def guard_cells(origins: Iterable[DecisionRecord], policy_version: int) -> list[str]:
+def guard_outputs(origins: Iterable[DecisionRecord], policy_version: int) -> list[str]:
     keys = dict.fromkeys(key for decision in origins for key in get_guard_keys(decision))
     return [*keys, get_sequence_key(POLICY_PREFIX, policy_version + 1)]

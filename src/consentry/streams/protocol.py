@@ -22,6 +22,7 @@ from msgspec import Struct, field
 from consentry.model.errors import ConsentryError, DiskWriteError, ErrorInfo, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.transport.tls import TlsIdentity
+from consentry.wire.retention import ScanKeys
 from consentry.wire.versions import VersionRange
 from consentry.workers.interface import InputEstimate
 from consentry.workers.messages import Segment, StreamSettings
@@ -59,6 +60,7 @@ class Trailer(Struct, tag=3):
     row_count: int
     checksum: bytes  # BLAKE3 of the segments' bytes
     estimates: tuple[InputEstimate, ...] = ()  # Sent instead of any segment
+    keys: tuple[ScanKeys, ...] = ()
     nonce: bytes = field(default_factory=_create_nonce)
 
 

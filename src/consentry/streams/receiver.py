@@ -110,4 +110,6 @@ async def pull(
     if message.estimates:
         staging.close()
         return ReceivedStream([], message.estimates), None
-    return ReceivedStream([spool.get_contents() for spool in staging.spools], ()), None
+    return ReceivedStream(
+        [spool.get_contents() for spool in staging.spools], (), message.keys
+    ), None

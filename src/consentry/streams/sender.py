@@ -10,6 +10,7 @@ from consentry.model.identity import NodeId
 from consentry.runtime.stalls import HEARTBEAT_INTERVAL_SECONDS
 from consentry.streams import protocol as wire
 from consentry.streams.sockets import HANDSHAKE_TIMEOUT_SECONDS, STALL_TIMEOUT_SECONDS
+from consentry.wire.retention import ScanKeys
 from consentry.wire.versions import negotiate_version
 from consentry.workers.checksums import read_segment
 from consentry.workers.interface import InputEstimate
@@ -78,11 +79,15 @@ async def send_segment(
     await _connections.get(index).queue_segment(input_index, segment, memoryview(data))
 
 
-async def send_trailer(index: int, estimates: tuple[InputEstimate, ...]) -> None:
+async def send_trailer(
+    index: int, estimates: tuple[InputEstimate, ...], keys: tuple[ScanKeys, ...]
+) -> None:
     """Return only once the receiver has confirmed the stream."""
     connection = _connections.get(index)
     digest = connection.digest
-    await _end_stream(connection, wire.Trailer(digest.row_count, digest.hasher.digest(), estimates))
+    await _end_stream(
+        connection, wire.Trailer(digest.row_count, digest.hasher.digest(), estimates, keys)
+    )
 
 
 async def _end_stream(

@@ -17,7 +17,7 @@ from consentry.tables.parts import PartStore, is_purged
 from consentry.tables.records import CatalogVersion, Part, Purge, PurgeReference, Snapshot
 from consentry.tables.retention import SNAPSHOT_RETENTION_HOURS, PartRetention
 
-# An escrow can keep a step or cells of a snapshot for their retention after the last run on it.
+# An escrow can keep a step or outputs of a snapshot for their retention after the last run on it.
 _HISTORY_HOURS = SNAPSHOT_RETENTION_HOURS + DURATION_SECONDS_MAX // 3600 + 4 * 24
 _DELETION_BATCH_SIZE = 500
 

@@ -230,10 +230,10 @@ class PermitSet(Struct, frozen=True):
 
 
 class RetentionNote(Struct, frozen=True):
-    """Says that a release sent a selection of cells, so its byte count is only what was new."""
+    """Says that a release sent keys of retained outputs, so its byte count is only what was new."""
 
-    reused_columns: tuple[str, ...]  # The escrow may have been sent keys of cells of these
-    retained_until: dict[str, float]  # By column: until when it may keep the new cells
+    reused_columns: tuple[str, ...]  # The escrow may have been sent keys of outputs with these
+    retained_until: dict[str, float]  # By column: until when it may keep the new outputs
 
 
 class ReleaseRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -1,18 +1,14 @@
-"""Retained inputs: the terms under which an escrow keeps released cells, and their descriptors."""
+"""Retained inputs: the terms under which an escrow keeps scan outputs, and their descriptors."""
 
-import re
+from typing import Annotated
 
-from msgspec import Struct
+from msgspec import Meta, Struct
 
-from consentry.ir.plan import Column
-from consentry.ir.scans import Distinct, ScanSpec
-from consentry.model.encoding import compute_digest
+OFFER_COUNT_MAX = 64  # Per request. Each may add the keys of a contract to the release's guard
+OFFER_BYTES_MAX = 16 << 10  # Encoded, per request
+OUTPUT_ID_BYTES = 24  # Hexadecimal digits. A collision yields a key that opens nothing
 
-# Arrow can filter and reorder these without carrying values of other rows in shared buffers.
-_CELL_TYPE = re.compile(
-    r"BOOLEAN|U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|FLOAT|DOUBLE|DECIMAL\([\d, ]+\)|VARCHAR|UUID"
-    r"|DATE|TIMESTAMP(_S|_MS|_NS| WITH TIME ZONE)?"
-)
+OutputId = Annotated[str, Meta(min_length=OUTPUT_ID_BYTES, max_length=OUTPUT_ID_BYTES)]
 
 
 class RetentionTerm(Struct, frozen=True):
@@ -27,63 +23,40 @@ class RetentionTerm(Struct, frozen=True):
     scope_generation: int  # Of the scope `retention <table>`
 
 
-class CellSet(Struct, frozen=True, array_like=True):
-    """Released cells: some rows of one part, in each of `columns`.
-
-    The key of a column derives from all other fields, so a forged descriptor opens nothing.
-    """
+class KeyContext(Struct, frozen=True, array_like=True):
+    """Names the release that first sent an output. Its key derives from all these fields."""
 
     term_id: str
-    contract_id: str  # Under which the cells were sent
-    part_id: str
-    rows: bytes  # A compressed bitmap
+    contract_id: Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
     expires_at: float
-    nonce: bytes
-    columns: tuple[str, ...]
-    is_complete: bool = False  # `rows` has every row
-    # Empty for the part's own rows. Otherwise the rows are its partial aggregates, and this is the
-    # result of `find_derivation`, followed by a digest of the filter on that part.
-    derivation: str = ""
-    # The columns with the types in which they were sent. A set without them is never used: it is
-    # from release 0.4.0, whose scans could lose rows.
-    typed_columns: tuple[Column, ...] = ()
-
-    def has_column(self, column: Column) -> bool:
-        return column.name in self.columns and column in self.typed_columns
+    nonce: Annotated[str, Meta(max_length=64)]
 
 
-class StoredCellSet(Struct, frozen=True, array_like=True):
-    cells: CellSet
-    # By column: the offset in the object's file, and the size of each chunk's ciphertext
-    extents: dict[str, tuple[int, tuple[int, ...]]]
+class OutputOffer(Struct, frozen=True, array_like=True):
+    """The outputs that an escrow claims to hold. A forged one yields keys that open nothing."""
+
+    context: KeyContext
+    output_ids: tuple[OutputId, ...]
 
 
-class RetainedInput(Struct, frozen=True):
-    """What an escrow tells an owner about one object of its cells."""
+class OutputKey(Struct, frozen=True, array_like=True):
+    """Opens the rows that a scan yields for one part and bucket."""
 
-    object_id: str
-    contract_id: str
-    terms: tuple[RetentionTerm, ...]  # All of one table
-    part_ids: tuple[str, ...]
-    expires_at: float
-
-    @property
-    def table(self) -> str | None:
-        return self.terms[0].table if self.terms else None
+    output_id: OutputId
+    key: Annotated[bytes, Meta(min_length=32, max_length=32)]
+    offer_index: Annotated[int, Meta(ge=0)] | None  # None if the stream has the rows
 
 
-def find_derivation(spec: ScanSpec) -> str | None:
-    """Return how the `CellSet.derivation` of its cells starts, or None if it retains nothing."""
-    if not isinstance(spec.reduction, Distinct | None) or not all(
-        _CELL_TYPE.fullmatch(column.type) for column in spec.columns
-    ):
-        return None
-    if not spec.is_aggregated:
-        return None if any(output.expression for output in spec.outputs) else ""
-    unfiltered = ScanSpec(spec.table, spec.outputs, (), tuple(spec.inferred_terms), spec.key_match)
-    return None if unfiltered.has_run_inputs else compute_digest(unfiltered)[:32]
+class PartKeys(Struct, frozen=True, array_like=True):
+    part_number: int  # As in `Segment`
+    part_id: Annotated[str, Meta(max_length=128)]
+    is_filtered: bool  # The part's bounds do not prove the flow's filter
+    outputs: tuple[OutputKey, ...]  # One for each requested bucket, or else one
 
 
-def has_derivation(cells: CellSet, derivation: str) -> bool:
-    """`derivation` is from `find_derivation`."""
-    return cells.derivation.startswith(derivation) if derivation else not cells.derivation
+class ScanKeys(Struct, frozen=True, array_like=True):
+    """Ends a stream, for each requested fragment of which the escrow holds or may keep outputs."""
+
+    scan_index: Annotated[int, Meta(ge=0)]
+    context: KeyContext  # Of the outputs that the stream has
+    parts: tuple[PartKeys, ...]

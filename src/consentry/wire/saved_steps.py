@@ -23,6 +23,14 @@ class StepPiece(Struct, frozen=True, array_like=True):
         return [format_step_file_name(self.piece_id, i) for i in range(len(self.step_file_bytes))]
 
 
+class Extent(Struct, frozen=True, array_like=True):
+    """A range of the file of a retained input."""
+
+    piece_id: str
+    offset: int
+    byte_count: int
+
+
 class StepUnavailableError(ConsentryError):
     """A piece cannot be read now. No other node has it, so the run must do without its step."""
 

@@ -23,7 +23,8 @@ from consentry.model.identity import NodeId
 from consentry.model.part_files import PartFile
 from consentry.runtime.priority import Priority
 from consentry.wire.contract import Conditions, Function
-from consentry.wire.saved_steps import StepPiece
+from consentry.wire.retention import ScanKeys
+from consentry.wire.saved_steps import Extent, StepPiece
 from consentry.wire.storage import Blob
 
 ResultT = TypeVar("ResultT")
@@ -77,6 +78,9 @@ class Scan(Struct, frozen=True):
     expected_bytes: int | None = None  # The output's size by an earlier estimate. Spares a sample
     # An estimate above this costs a second request, and so is worth a sample.
     unannounced_bytes_max: int | None = None
+    # By part index: whether the escrow holds the part's output. If so, the part is skipped, and
+    # otherwise it has segments of its own. Unless this is empty, each segment has a `part_number`.
+    retained_parts: tuple[tuple[int, bool], ...] = ()
     is_selective: bool = False  # A hint that few rows of each part pass the row filter
 
     def estimate_output_bytes(self) -> float:
@@ -105,6 +109,16 @@ class StagedStream(Struct, frozen=True):
 
     parts: tuple[SpooledInput, ...]
     estimates: tuple[InputEstimate, ...] = ()
+    keys: tuple[ScanKeys, ...] = ()
+
+
+class RetainedOutput(Struct, frozen=True, array_like=True):
+    """The rows of one part in one input of a stream."""
+
+    input_index: int
+    part_number: int
+    key: bytes
+    extent: Extent | None = None  # Its ciphertext, if the stream omits the rows
 
 
 class StagedInput(Struct, frozen=True):
@@ -196,7 +210,7 @@ class OutgoingStream(Protocol):
     async def run_until_reset(self, preparation: Awaitable[ResultT]) -> ResultT:
         """Cancel `preparation`, and raise `UnavailableError`, if the stream is reset meanwhile."""
 
-    async def send(self, scans: Sequence[Scan]) -> None:
+    async def send(self, scans: Sequence[Scan], keys: Sequence[ScanKeys] = ()) -> None:
         """Stream one scan per requested input, and return once the receiver has confirmed them.
 
         When this raises, no byte of the stream can leave this node any more. A failed query raises
@@ -204,7 +218,9 @@ class OutgoingStream(Protocol):
         `InvalidRequestError`. Other failures are `UnavailableError`.
         """
 
-    async def send_buckets(self, scan: Scan, buckets: Sequence[int], run_id: str) -> None:
+    async def send_buckets(
+        self, scan: Scan, buckets: Sequence[int], run_id: str, keys: Sequence[ScanKeys] = ()
+    ) -> None:
         """Like `send`, with one input for each of `buckets`. All their bytes count for input 0.
 
         The streams of one run share one evaluation of `scan`.
@@ -236,6 +252,29 @@ class Workspace(Protocol):
         store the stream, `RefusedError` past the job's disk or time limit, or `UnavailableError`
         for a broken stream. Cancellation resets the connection and discards the partial data.
         """
+
+    async def merge_outputs(
+        self,
+        parts: Sequence[SpooledInput],
+        outputs: list[RetainedOutput],
+        copies: Mapping[str, SpooledInput],
+        priority: Priority,
+    ) -> tuple[SpooledInput, ...] | int:
+        """Replace the `parts` of a stream with ones that also have the rows of `outputs`.
+
+        An extent names a piece of this node, or one of `copies`. If an output is missing or
+        damaged, this returns its index.
+        """
+
+    async def write_outputs(
+        self,
+        parts: Sequence[SpooledInput],
+        outputs: list[RetainedOutput],
+        piece_id: str,
+        bytes_max: int,
+        priority: Priority,
+    ) -> list[int]:
+        """Encrypt `outputs` into a new piece. Return each one's size, or 0 if it does not fit."""
 
     async def compute(self, job: Job) -> JobOutput:
         """Run the job in the sandbox.
@@ -275,7 +314,7 @@ class Workspace(Protocol):
 
 
 class StepStore(Protocol):
-    """The pieces of saved steps on this node's disk. It holds none of their keys."""
+    """This node's pieces of saved steps and retained inputs. It holds none of their keys."""
 
     @property
     def version(self) -> str:
@@ -289,6 +328,11 @@ class StepStore(Protocol):
         self, stream: OutgoingStream, pieces: Sequence[StepPiece], priority: Priority
     ) -> None:
         """Send each step file as one input of `stream`. Raises `DamagedStepError`."""
+
+    async def send_extents(
+        self, stream: OutgoingStream, extents: Sequence[Extent], priority: Priority
+    ) -> None:
+        """Like `send_pieces`, with the concatenation of `extents` as the only input."""
 
 
 class Engine(Protocol):

@@ -11,6 +11,7 @@ from consentry.ir.plan import Parameter, Plan
 from consentry.model.errors import ConsentryError
 from consentry.model.identity import MemberInfo
 from consentry.wire.contract import Conditions
+from consentry.wire.retention import ScanKeys
 from consentry.workers.interface import InputEstimate, Relation, StageTask
 
 BUCKETED_BYTES_MAX = 128 << 20  # The rows that a worker holds while it divides them into buckets
@@ -45,6 +46,7 @@ class Segment(Struct, frozen=True, array_like=True):
     uncompressed_byte_count: int | None = None  # Set if the segment is a zstd frame
     unpacked_byte_count: int | None = None  # Set if columns are packed; their size as Arrow
     checksum: bytes = b""  # From before the first write. Empty for an encrypted object
+    part_number: int | None = None  # Of the first part behind it, from 1. See `Scan.retained_parts`
 
     @property
     def arrow_byte_count(self) -> int:
@@ -100,6 +102,7 @@ class ReceivedStream(Struct, frozen=True):
 
     inputs: list[SegmentFile]
     estimates: tuple[InputEstimate, ...]
+    keys: tuple[ScanKeys, ...] = ()
 
 
 class InputPart(Struct, frozen=True):

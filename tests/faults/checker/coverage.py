@@ -32,7 +32,7 @@ def count_features(history):
             "with a key check": any(map(is_key_proof, analysis.releases)),
             "reduced by a key check": any(map(is_key_proof, analysis.releases))
             and any(map(_is_reduced_release, analysis.releases)),
-            "with retained cells": any(
+            "with retained outputs": any(
                 item["details"].get("retention", {}).get("reused_columns")
                 for item in analysis.releases
             ),

@@ -48,7 +48,7 @@ class _FetchRules:
         self._history = history
         self._copy_counts = Counter()
         self._saving_analyses = [a for a in history.analyses.values() if a.terms["is_saved"]]
-        self._fill_times = {}  # By owner, table and escrow node: when it first got cells to keep
+        self._fill_times = {}  # By owner, table and escrow node: when it first got outputs to keep
         for record in history.list_audit_records("release"):
             if record["details"].get("retention", {}).get("retained_until"):
                 key = record["bank"], record["table"], record["details"]["receiver"]
@@ -63,7 +63,7 @@ class _FetchRules:
         admit_kind = {
             "exchange": self._admit_exchange,
             "step_copy": self._admit_step_copy,
-            "cell_copy": self._admit_cell_copy,
+            "output_copy": self._admit_output_copy,
         }[fetch["kind"]]
         has_permits = (
             analysis is not None
@@ -106,8 +106,8 @@ class _FetchRules:
         )
         return [permit_time] if is_permitted else []
 
-    def _admit_cell_copy(self, analysis, fetch):
-        """Each release of keys to the attempt explains one copy from each node with such cells."""
+    def _admit_output_copy(self, analysis, fetch):
+        """Each release of keys to the attempt explains one copy from each node with outputs."""
         attempt_id, sender = fetch["attempt_id"], fetch["sender"]
         self._copy_counts[attempt_id, sender] += 1
         fill_times = self._fill_times

@@ -1,5 +1,4 @@
 import pyarrow
-import pytest
 from playwright.sync_api import expect
 
 from consentry.devtools.demo import approve_when_pending
@@ -221,7 +220,6 @@ def test_revocation_progress_and_reinstatement(alliance, open_console, save_scre
     expect(row).to_contain_text("Reinstated")
 
 
-@pytest.mark.skip(reason="an escrow retains nothing yet")
 def test_officer_revokes_retention_from_the_holdings(alliance, open_console):
     names = {"columns": ["*"], "escrows": ["*"], "purposes": ["*"]}
     entry = {"table": "accounts", "retention": "1h", **names}
@@ -229,7 +227,7 @@ def test_officer_revokes_retention_from_the_holdings(alliance, open_console):
     run = submit_contract(alliance, "SELECT country FROM bank_04.accounts", owners=["bank_04"])
     row_count = run.fetch_result().num_rows
     page = open_console("bank_04", "officer", "#/holdings")
-    page.get_by_role("row", name="Cells of country").get_by_role("link", name="Revoke").click()
+    page.get_by_role("row", name="Rows of country").get_by_role("link", name="Revoke").click()
     click(page, "Revoke now")
     expect(page.get_by_role("row", name="accounts")).to_contain_text("Acknowledged")
     officer = alliance.connect("bank_04", "officer")

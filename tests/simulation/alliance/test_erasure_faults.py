@@ -39,19 +39,18 @@ def test_owner_whose_clock_is_ahead_has_its_step_deleted(operation):
     run_simulation(run_scenario())
 
 
-@pytest.mark.skip(reason="an escrow retains nothing yet")
-def test_failed_deletion_of_cells_is_repeated():
+def test_failed_deletion_of_a_retained_input_is_repeated():
     async def run_scenario():
         async with start_workload(0) as workload:
             await workload.officers[OWNER].apply_policy(RETAINING_POLICY)
             await workload.run_analysis(workload.create_draft(), fetch_count=0)
-            store = workload.world.list_machines(ESCROW)[0].cell_store
-            with mock.patch.object(store, "delete_object", side_effect=OSError(errno.EIO, "")):
+            store = workload.world.list_machines(ESCROW)[0].step_store
+            with mock.patch.object(store, "delete_piece", side_effect=OSError(errno.EIO, "")):
                 await workload.officers[OWNER].revoke(SCOPE)
                 await asyncio.sleep(150)
-            assert store.objects
+            assert store.piece_ids
             await asyncio.sleep(90)
-            assert not store.objects
+            assert not store.piece_ids
 
     run_simulation(run_scenario())
 

@@ -7,6 +7,7 @@ from tests.support.simulator.alliance.lease_scenarios import LEASE_SCENARIOS
 from tests.support.simulator.alliance.mutations import MUTATIONS
 from tests.support.simulator.alliance.purge_scenarios import PURGE_SCENARIOS
 from tests.support.simulator.alliance.restore_scenarios import RESTORE_SCENARIOS
+from tests.support.simulator.alliance.retention_scenarios import RETENTION_SCENARIOS
 from tests.support.simulator.alliance.returns import RETURN_SCENARIOS
 from tests.support.simulator.alliance.scenarios import ALL_SCENARIOS
 from tests.support.simulator.alliance.step_scenarios import STEP_SCENARIOS
@@ -32,6 +33,7 @@ def test_seed_replays_identically():
         *LEASE_SCENARIOS,
         *RETURN_SCENARIOS,
         *RESTORE_SCENARIOS,
+        *RETENTION_SCENARIOS,
         *STEP_SCENARIOS,
         *PURGE_SCENARIOS,
     ],

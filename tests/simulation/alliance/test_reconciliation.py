@@ -4,8 +4,6 @@ import asyncio
 from dataclasses import replace
 from unittest import mock
 
-import pytest
-
 from consentry.contracts.table_rules import TableChange
 from consentry.escrow.store.objects import RESULT_GROUP, RETAINED_GROUP, SAVED_STEP_GROUP
 from consentry.wire.consent import Scope
@@ -66,8 +64,7 @@ def test_revocation_of_an_expired_origin_deletes_derived_results():
     run_simulation(run_scenario())
 
 
-@pytest.mark.skip(reason="an escrow retains nothing yet")
-def test_revocation_by_another_approver_deletes_cells_of_an_expired_contract():
+def test_revocation_by_another_approver_deletes_inputs_of_an_expired_contract():
     async def run_scenario():
         async with start_workload(0) as workload:
             await workload.officers[OWNER].apply_policy(RETAINING_POLICY)
@@ -81,7 +78,6 @@ def test_revocation_by_another_approver_deletes_cells_of_an_expired_contract():
     run_simulation(run_scenario())
 
 
-@pytest.mark.skip(reason="an escrow retains nothing yet")
 def test_hold_deletes_the_objects_of_forgotten_contracts():
     async def run_scenario():
         async with start_workload(0) as workload:
@@ -116,11 +112,9 @@ def test_restored_escrow_deletes_its_void_results():
     run_simulation(run_scenario())
 
 
-@pytest.mark.skip(reason="an escrow retains nothing yet")
-def test_node_with_a_storage_error_deletes_revoked_cells_and_steps():
+def test_node_with_a_storage_error_deletes_revoked_inputs_and_steps():
     async def list_files(machine):
-        engine = machine.engine
-        return [*engine.cells.list_objects(), *await engine.steps.list_pieces()]
+        return await machine.engine.steps.list_pieces()
 
     async def run_scenario(reuse):
         async with start_workload(0, [ESCROW]) as workload:

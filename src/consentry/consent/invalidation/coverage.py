@@ -119,7 +119,7 @@ class Coverage:
             return True
         if scope.kind == "contract":
             return False
-        if scope.kind == "retention":  # Escrows may still hold the cells of a dropped table.
+        if scope.kind == "retention":  # Escrows may still hold the outputs of a dropped table.
             scope = Scope("table", scope.name)
         cursor = (resources.environment.get_time(), "")
         async for page in resources.iter_pages(COVERAGE_TOPIC, cursor=cursor):

@@ -13,6 +13,7 @@ from consentry.consent.messages import (
 from consentry.model.encoding import encode
 from consentry.model.identity import NodeId
 from consentry.transport.interface import Transport
+from consentry.wire.retention import OFFER_BYTES_MAX
 
 _STALL_SECONDS = 2.0
 _KEY_TIMEOUT_SECONDS = 30.0
@@ -35,6 +36,7 @@ async def encrypt_request(
     finally:
         watch.cancel()
     stalled.clear()
-    padding = bytes(_PADDED_BUCKETS_BYTES - len(encode(request.buckets)))
+    padded_bytes = _PADDED_BUCKETS_BYTES + (0 if request.offers is None else OFFER_BYTES_MAX)
+    padding = bytes(padded_bytes - len(encode((request.buckets, request.offers))))
     ciphertext = AESGCM(key.secret).encrypt(REQUEST_NONCE, encode((request, padding)), None)
     return encode(EncryptedRequest(key.key_id, ciphertext))

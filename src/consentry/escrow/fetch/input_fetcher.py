@@ -245,7 +245,9 @@ class InputFetcher:
         request = ReleaseRequest(self._permit_set, tuple(inputs), unannounced_bytes_max)
         key_sets = [self._key_sets[item.fragment_name] for item in inputs if item.keys]
 
-        async def pull_from_node(node: NodeId, stalled: asyncio.Event) -> StagedStream:
+        async def pull_from_node(
+            request: ReleaseRequest, node: NodeId, stalled: asyncio.Event
+        ) -> StagedStream:
             if self._follows_key_check:
                 payload = await encrypt_request(transport, node, request, stalled)
             else:
@@ -261,8 +263,16 @@ class InputFetcher:
             return stream
 
         nodes = rank_from_node(transport, execution.held.approvers[owner])
-        stream = await pull_from_owner(
-            self._resources, nodes, pull_from_node, node_offset, lagging=lagging
+        stream = await execution.pull_release(
+            owner,
+            request,
+            lambda request: pull_from_owner(
+                self._resources,
+                nodes,
+                partial(pull_from_node, request),
+                node_offset,
+                lagging=lagging,
+            ),
         )
         for item, part in zip(inputs, stream.parts, strict=False):
             self._parts[owner][item.fragment_name, self._round_index, item.part_range.start] = part

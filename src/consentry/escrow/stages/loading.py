@@ -74,9 +74,13 @@ class BucketLoader:
         # In the same order on every node, so that one other replica scans for a failed one.
         nodes = transport.rank_nodes(source.owner)
         nodes = sorted(nodes, key=lambda n: (n.index - self._node_indexes[source]) % len(nodes))
-        pull = partial(self._pull_from_node, source, request, len(buckets))
+
+        async def pull_request(request: ReleaseRequest) -> StagedStream:
+            pull = partial(self._pull_from_node, source, request, len(buckets))
+            return await pull_from_owner(self._resources, nodes, pull, is_spooled=True)
+
         async with self._stream_slots:
-            stream = await pull_from_owner(self._resources, nodes, pull, is_spooled=True)
+            stream = await self._execution.pull_release(source.owner, request, pull_request)
         return dict(zip(buckets, stream.parts, strict=True))
 
     async def _pull_from_node(

@@ -13,7 +13,7 @@ from consentry.model.identity import NodeId
 from consentry.wire.consent import Snapshots, get_origin_id
 from consentry.wire.contract import Conditions, ReuseTerms
 from consentry.wire.dependencies import Dependency
-from consentry.wire.retention import RetentionTerm
+from consentry.wire.retention import KeyContext, RetentionTerm
 from consentry.wire.saved_steps import StepPiece, StepUnavailableError
 from consentry.wire.storage import Blob
 
@@ -155,6 +155,9 @@ class RetainedInput(LocalObject, frozen=True, kw_only=True):
     kind = "retained_input"
     terms: tuple[RetentionTerm, ...]
     part_ids: tuple[str, ...]
+    shape: str = ""  # A digest of the owner, the table, the output columns and the hashing
+    context: KeyContext | None = None  # None for the cells of releases before 0.6.0
+    outputs: dict[str, tuple[int, int, int]] = {}  # By id: the bucket, offset and size
 
     @property
     def receipt_recipients(self) -> tuple[str, ...]:

@@ -1,10 +1,10 @@
-"""Moves the pieces of saved steps between an escrow's nodes, and protects unrecorded ones."""
+"""Moves the pieces of objects between an escrow's nodes, and protects unrecorded ones."""
 
 import asyncio
 import logging
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from typing import ClassVar, NoReturn
 
 from consentry.consent.contracts import SignedContract
@@ -19,8 +19,14 @@ from consentry.runtime.priority import Priority
 from consentry.runtime.tasks import gather_or_cancel, wait_for_first
 from consentry.transport.hedging import wait_until_unreachable
 from consentry.transport.interface import Peer, Request
-from consentry.wire.saved_steps import StepPiece, StepUnavailableError
-from consentry.workers.interface import OutgoingStream, StagedInput, StagedStream, Workspace
+from consentry.wire.saved_steps import Extent, StepPiece, StepUnavailableError
+from consentry.workers.interface import (
+    OutgoingStream,
+    SpooledInput,
+    StagedInput,
+    StagedStream,
+    Workspace,
+)
 
 _PEER_TIMEOUT_SECONDS = 2.0
 _PREFIX_LENGTH = 24
@@ -33,6 +39,13 @@ class FetchStepPieces(StreamRequest, frozen=True, tag="FetchStepPieces"):
     """On a data connection. The stream has one input for each step file, which stays encrypted."""
 
     pieces: tuple[StepPiece, ...]
+    requester: str
+
+
+class FetchExtents(StreamRequest, frozen=True, tag="FetchExtents"):
+    """On a data connection. The stream has one input, which stays encrypted."""
+
+    extents: tuple[Extent, ...]
     requester: str
 
 
@@ -65,13 +78,17 @@ class StepPieces:
         transport.register(DeleteStepPieces, self._handle_deletion)
         transport.register(ListSavingRuns, lambda *_: tuple(self._saving_counts))
         self._resources.streams.register(FetchStepPieces, self._handle_fetch)
+        self._resources.streams.register(FetchExtents, self._handle_extent_fetch)
+
+    def protect_pieces(self, entry: SignedContract, run_id: str) -> AbstractContextManager[None]:
+        """Keep the run's pieces on all nodes, although no ledger record names them yet."""
+        if entry.contract.reuse is None:
+            return nullcontext()
+        return self.protect_piece(get_piece_prefix(entry.contract_id, run_id))
 
     @contextmanager
-    def protect_pieces(self, entry: SignedContract, run_id: str) -> Iterator[None]:
-        """Keep the run's pieces on all nodes, although no ledger record names them yet."""
-        counts = Counter(
-            [get_piece_prefix(entry.contract_id, run_id)] if entry.contract.reuse else []
-        )
+    def protect_piece(self, piece_id: str) -> Iterator[None]:
+        counts = Counter([piece_id[:_PREFIX_LENGTH]])
         self._saving_counts += counts
         try:
             yield
@@ -94,12 +111,21 @@ class StepPieces:
     ) -> list[StagedInput]:
         """Return a copy of each step file on another node. Raises `StepUnavailableError`."""
         by_node = self._group_by_node(dict.fromkeys(pieces))
-        self._record_use(by_node.pop(self._resources.environment.node, ()))
+        self.record_use(p.piece_id for p in by_node.pop(self._resources.environment.node, ()))
         copies = await gather_or_cancel(
             self._pull_pieces(workspace, node, FetchStepPieces(tuple(items), requester))
             for node, items in by_node.items()
         )
         return [copy for items in copies for copy in items]
+
+    async def pull_extents(
+        self, workspace: Workspace, holder: NodeId, extents: tuple[Extent, ...], requester: str
+    ) -> SpooledInput:
+        """Return the concatenation of `extents`. Raises `StepUnavailableError`."""
+        return (await self._pull_inputs(workspace, holder, FetchExtents(extents, requester), 1))[0]
+
+    def record_use(self, piece_ids: Iterable[str]) -> None:
+        self.last_use_times |= dict.fromkeys(piece_ids, self._resources.environment.get_time())
 
     async def delete_pieces(self, pieces: Iterable[StepPiece]) -> None:
         """Skips a node that does not answer, which deletes them when it learns of the closure."""
@@ -123,9 +149,14 @@ class StepPieces:
         self, workspace: Workspace, holder: NodeId, request: FetchStepPieces
     ) -> list[StagedInput]:
         names = [name for piece in request.pieces for name in piece.list_step_file_names()]
+        parts = await self._pull_inputs(workspace, holder, request, len(names))
+        return [StagedInput(name, holder.member, p) for name, p in zip(names, parts, strict=True)]
 
+    async def _pull_inputs(
+        self, workspace: Workspace, holder: NodeId, request: StreamRequest, input_count: int
+    ) -> tuple[SpooledInput, ...]:
         async def pull_from_node(node: NodeId, stalled: asyncio.Event) -> StagedStream:
-            return await workspace.pull(node, encode(request), len(names), True, stalled)
+            return await workspace.pull(node, encode(request), input_count, True, stalled)
 
         async def watch_holder() -> NoReturn:
             await wait_until_unreachable(self._resources.transport, [holder], _SILENCE_SECONDS)
@@ -138,8 +169,7 @@ class StepPieces:
             raise
         except UnavailableError as error:
             raise StepUnavailableError(f"cannot fetch a piece from {holder}: {error}") from None
-        pairs = zip(names, stream.parts, strict=True)
-        return [StagedInput(name, holder.member, part) for name, part in pairs]
+        return stream.parts
 
     def _group_by_node(self, pieces: Iterable[StepPiece]) -> dict[NodeId, list[StepPiece]]:
         by_node = defaultdict(list)
@@ -147,15 +177,17 @@ class StepPieces:
             by_node[NodeId(self._resources.member, piece.node_index)].append(piece)
         return by_node
 
-    def _record_use(self, pieces: Iterable[StepPiece]) -> None:
-        now = self._resources.environment.get_time()
-        self.last_use_times |= {piece.piece_id: now for piece in pieces}
-
     async def _handle_deletion(self, peer: Peer, request: DeleteStepPieces) -> None:
         await self.delete_local_pieces(request.piece_ids)
 
+    async def _handle_extent_fetch(self, stream: OutgoingStream, request: FetchExtents) -> None:
+        check_exchange(self._resources.environment.node, stream.peer)
+        self.record_use(extent.piece_id for extent in request.extents)
+        priority = Priority(request.requester, sum(item.byte_count for item in request.extents))
+        await self._resources.engine.steps.send_extents(stream, request.extents, priority)
+
     async def _handle_fetch(self, stream: OutgoingStream, request: FetchStepPieces) -> None:
         check_exchange(self._resources.environment.node, stream.peer)
-        self._record_use(request.pieces)
+        self.record_use(piece.piece_id for piece in request.pieces)
         priority = Priority(request.requester, sum(piece.byte_count for piece in request.pieces))
         await self._resources.engine.steps.send_pieces(stream, request.pieces, priority)

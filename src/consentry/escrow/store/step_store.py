@@ -7,10 +7,15 @@ from collections.abc import Sequence
 from functools import cached_property
 from typing import cast
 
-from consentry.escrow.store.object_files import delete_step_piece, list_piece_ids, open_step_file
+from consentry.escrow.store.object_files import (
+    delete_step_piece,
+    get_piece_path,
+    list_piece_ids,
+    open_step_file,
+)
 from consentry.owner.scan.outgoing import Stream
 from consentry.runtime.priority import Priority
-from consentry.wire.saved_steps import StepPiece
+from consentry.wire.saved_steps import DamagedStepError, Extent, StepPiece
 from consentry.workers.config import EngineConfig
 from consentry.workers.interface import OutgoingStream
 from consentry.workers.messages import Segment, SegmentFile
@@ -46,8 +51,26 @@ class FileStepStore:
             ]
             await cast("Stream", stream).send_files(groups, priority)
 
+    async def send_extents(
+        self, stream: OutgoingStream, extents: Sequence[Extent], priority: Priority
+    ) -> None:
+        with contextlib.ExitStack() as stack:
+            try:
+                files = {
+                    name: stack.enter_context(io.FileIO(get_piece_path(self._config, name)))
+                    for name in {extent.piece_id for extent in extents}
+                }
+                group = [_divide_file(files[e.piece_id], e.byte_count, e.offset) for e in extents]
+                sizes = {name: file.seek(0, io.SEEK_END) for name, file in files.items()}
+            except OSError as error:
+                raise DamagedStepError(f"cannot open a retained input: {error.strerror}") from None
+            if any(item.offset + item.byte_count > sizes[item.piece_id] for item in extents):
+                raise DamagedStepError("a retained input is truncated")
+            await cast("Stream", stream).send_files([group], priority)
 
-def _divide_file(file: io.FileIO, byte_count: int) -> SegmentFile:
+
+def _divide_file(file: io.FileIO, byte_count: int, start: int = 0) -> SegmentFile:
     """Senders and receivers do not parse segments, so these are just ranges of the ciphertext."""
-    offsets = range(0, byte_count, _SEGMENT_BYTES)
-    return SegmentFile(file, [Segment(1, min(_SEGMENT_BYTES, byte_count - i)) for i in offsets])
+    offsets = range(start, start + byte_count, _SEGMENT_BYTES)
+    segments = [Segment(1, min(_SEGMENT_BYTES, offsets.stop - offset)) for offset in offsets]
+    return SegmentFile(file, segments, list(offsets))

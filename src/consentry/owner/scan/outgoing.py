@@ -31,6 +31,7 @@ from consentry.streams.sockets import (
     reset_connection,
 )
 from consentry.transport.resolution import create_listeners
+from consentry.wire.retention import ScanKeys
 from consentry.workers.channel import Message
 from consentry.workers.config import EngineConfig
 from consentry.workers.handle import Worker
@@ -82,13 +83,15 @@ class Stream:
 
         return await wait_for_first([preparation, wait_for_reset()])
 
-    async def send(self, scans: Sequence[Scan]) -> None:
+    async def send(self, scans: Sequence[Scan], keys: Sequence[ScanKeys] = ()) -> None:
         writer = self._create_writer(Priority(scans[0].requester))
         # Compression pays on a network link, and costs more than it saves within one machine.
         transfer = Transfer(self._server.scanners, scans, writer, self._connection.is_remote)
-        await self._run_answer(self._send_rows(transfer.send_rows))
+        await self._run_answer(self._send_rows(transfer.send_rows, keys))
 
-    async def send_buckets(self, scan: Scan, buckets: Sequence[int], run_id: str) -> None:
+    async def send_buckets(
+        self, scan: Scan, buckets: Sequence[int], run_id: str, keys: Sequence[ScanKeys] = ()
+    ) -> None:
         async def write_buckets() -> None:
             spools, is_compressed = self._server.spools, self._connection.is_remote
             with spools.open_spool(run_id, scan, buckets, is_compressed) as spool:
@@ -97,7 +100,7 @@ class Stream:
                     await writer.write_file(input_index, data)
 
         self._has_one_release = True
-        await self._run_answer(self._send_rows(write_buckets))
+        await self._run_answer(self._send_rows(write_buckets, keys))
 
     async def send_files(self, groups: Sequence[Sequence[SegmentFile]], priority: Priority) -> None:
         async def write_groups() -> None:
@@ -109,7 +112,7 @@ class Stream:
         await self._run_answer(self._send_rows(write_groups))
 
     async def send_estimates(self, estimates: Sequence[InputEstimate]) -> None:
-        await self._run_answer(self._end_stream("streams.sender:send_trailer", estimates))
+        await self._run_answer(self._end_stream("streams.sender:send_trailer", estimates, ()))
 
     async def refuse(self, error: ConsentryError) -> None:
         with contextlib.suppress(UnavailableError):
@@ -142,7 +145,9 @@ class Stream:
     def _create_writer(self, priority: Priority) -> LinkWriter:
         return LinkWriter(self._server.link, priority, self._write_segment)
 
-    async def _send_rows(self, write_rows: Callable[[], Awaitable[None]]) -> None:
+    async def _send_rows(
+        self, write_rows: Callable[[], Awaitable[None]], keys: Sequence[ScanKeys] = ()
+    ) -> None:
         try:
             await write_rows()
         except ConsentryError as error:
@@ -152,7 +157,7 @@ class Stream:
             with contextlib.suppress(UnavailableError):
                 await self._end_stream("streams.sender:send_error", reported.to_info())
             raise
-        await self._end_stream("streams.sender:send_trailer", ())
+        await self._end_stream("streams.sender:send_trailer", (), keys)
 
     def _write_segment(
         self, input_index: int, file: io.FileIO, segment: Segment, offset: int
@@ -164,8 +169,8 @@ class Stream:
         arguments = (self._connection.index, input_index, segment, file, offset)
         return self._worker.call("streams.sender:send_segment", arguments, None)
 
-    async def _end_stream(self, function: str, argument: object) -> None:
-        await self._worker.call(function, (self._connection.index, argument), None)
+    async def _end_stream(self, function: str, *arguments: object) -> None:
+        await self._worker.call(function, (self._connection.index, *arguments), None)
         if not self.finished.done():
             self.finished.set_result(True)
 

@@ -1,5 +1,7 @@
 """Divides a stream's scans into tasks that are short enough for a smaller run to wait for."""
 
+import dataclasses
+import itertools
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
@@ -20,6 +22,7 @@ class ScanTask:
     cost: float  # In bytes filtered
     output_bytes: float
     is_cacheable: bool = False
+    part_number: int | None = None  # For its segments
 
     @property
     def is_long(self) -> bool:
@@ -33,14 +36,41 @@ class ScanTask:
         count = len(self.scan.parts)
         scans = (replace(self.scan, parts=(part,)) for part in self.scan.parts)
         return [
-            ScanTask(self.input_index, scan, self.cost / count, self.output_bytes / count)
+            ScanTask(
+                self.input_index,
+                scan,
+                self.cost / count,
+                self.output_bytes / count,
+                part_number=self.part_number,
+            )
             for scan in scans
         ]
 
 
 def list_scan_tasks(scans: Sequence[Scan]) -> list[ScanTask]:
     """Return tasks whose outputs, in order, are those of `scans`."""
-    return [task for index, scan in enumerate(scans) for task in _iter_tasks(index, scan)]
+    return [task for index, scan in enumerate(scans) for task in _iter_numbered_tasks(index, scan)]
+
+
+def _iter_numbered_tasks(input_index: int, scan: Scan) -> Iterator[ScanTask]:
+    """Apply `scan.retained_parts`."""
+    if not (retained := dict(scan.retained_parts)):
+        yield from _iter_tasks(input_index, scan)
+        return
+    bounds = sorted({0, len(scan.parts), *retained, *(index + 1 for index in retained)})
+    for start, end in itertools.pairwise(bounds):
+        if not retained.get(start):
+            estimate = scan.estimate and replace(
+                scan.estimate,
+                row_counts=scan.estimate.row_counts[start:end],
+                proved_terms=scan.estimate.proved_terms[start:end],
+            )
+            selected = replace(
+                scan, parts=scan.parts[start:end], estimate=estimate, retained_parts=()
+            )
+            for task in _iter_tasks(input_index, selected):
+                if task.scan.parts:
+                    yield dataclasses.replace(task, part_number=start + 1)
 
 
 def _iter_tasks(input_index: int, scan: Scan) -> Iterator[ScanTask]:

@@ -8,6 +8,8 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
+from msgspec.structs import replace
+
 from consentry.model.errors import UnavailableError
 from consentry.model.thresholds import get_thresholds
 from consentry.owner.scan.scanners import ScannerFailedError, Scanners
@@ -168,6 +170,10 @@ class Transfer:
 
         async def write_output(data: SegmentFile, is_holding_scanner: bool) -> None:
             running.is_holding_scanner = is_holding_scanner
+            if number := task.part_number:
+                data = replace(
+                    data, segments=[replace(s, part_number=number) for s in data.segments]
+                )
             with data.file:
                 self._record_output(running, data)
                 await running.is_first.wait()

@@ -2,7 +2,8 @@
 
 | `event` | Logged when |
 |---|---|
-| `fetch` | An attempt asks another node of its escrow for a stage's rows, a step or cells |
+| `fetch` | An attempt asks another node of its escrow for a stage's rows, a step or inputs |
+| `key_grant` | An owner has chosen the retained outputs whose keys a release sends |
 | `fetch_end` | That stream is complete |
 | `saved_step` | A run is about to record a step, whose files are named after its pieces |
 | `late_step_holder` | A node that has forwarded a job to the node of a step suspects that node |
@@ -21,11 +22,13 @@ from consentry.escrow.store.objects import SavedStep
 from consentry.escrow.store.saved_steps import SavedSteps
 from consentry.escrow.store.step_pieces import FetchStepPieces
 from consentry.model.encoding import decode
+from consentry.owner.retained_outputs import RetainedOutputs
 from consentry.transport.network import TlsTransport
 
 _FETCH_KINDS = {
     "FetchShuffleBlocks": "exchange",
     "FetchStepPieces": "step_copy",
+    "FetchExtents": "output_copy",
 }
 
 
@@ -37,6 +40,7 @@ def report_events(find_log_path):
             file.write(f"{line}\n".encode())
 
     _report_fetches(log_event)
+    _report_key_grants(log_event)
     _report_saved_steps(log_event)
     _report_late_step_holders(log_event)
 
@@ -71,6 +75,27 @@ def _report_fetches(log_event):
         return stream
 
     Execution.__init__, AttemptWorkspace.pull = initialize_and_index, report_and_pull
+
+
+def _report_key_grants(log_event):
+    create_release = RetainedOutputs.create_release
+
+    async def create_and_report(outputs, contract, attempt, permit, request, scans):
+        release = await create_release(outputs, contract, attempt, permit, request, scans)
+        for keys in release.keys:
+            indexes = {item.offer_index for part in keys.parts for item in part.outputs} - {None}
+            contexts = [request.offers[index].context for index in indexes]
+            log_event(
+                "key_grant",
+                sender=str(outputs._resources.environment.node),
+                attempt_id=attempt.attempt_id,
+                table=scans[keys.scan_index].spec.table,
+                retained_until=release.notes[keys.scan_index].retained_until,
+                contexts=sorted({(item.contract_id, item.expires_at) for item in contexts}),
+            )
+        return release
+
+    RetainedOutputs.create_release = create_and_report
 
 
 def _report_saved_steps(log_event):

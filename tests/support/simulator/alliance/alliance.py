@@ -18,6 +18,7 @@ from consentry.wire import signing
 from tests.support.simulator.alliance.checker import Checker
 from tests.support.simulator.alliance.data import TABLES
 from tests.support.simulator.alliance.engine import FakeEngine
+from tests.support.simulator.alliance.retention_checker import RetentionChecker
 from tests.support.simulator.alliance.step_checker import observe_key_shares
 from tests.support.simulator.alliance.steps import FakeStepStore
 from tests.support.simulator.alliance.storage import FakeStorage, MemberStorage
@@ -154,6 +155,8 @@ class Alliance(World):
         self.step_pieces = {}  # By piece id
         self.key_sets = {}  # By the text that stands for the keys
         self.counts = Counter()
+        self.retaining_contracts = {}  # The id of the one that added each piece, by piece id
+        self.retention_checker = RetentionChecker(self)
         self.released_slices = Counter()  # By complete streams
         self.checker = Checker(self)
         self.event_listeners = []

@@ -39,6 +39,7 @@ class Rows:
     slices: tuple[Slice, ...]
     bucket: int | None = field(default=None, kw_only=True)  # In a task's output
     piece_ids: tuple[str, ...] = field(default=(), kw_only=True)  # Of the steps that they are from
+    part_numbers: tuple[int, ...] = field(default=(), kw_only=True)  # Of a stream's `slices`
 
 
 @dataclass(frozen=True)

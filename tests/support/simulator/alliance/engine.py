@@ -65,7 +65,7 @@ class FakeWorkspace:
         except asyncio.CancelledError:  # A worker owns the socket, so the reset takes a while.
             self._world.loop.call_later(self._world.draw_work_delay(), stream.reset)
             raise
-        return StagedStream(tuple(map(self._stage_part, inputs)), estimates)
+        return StagedStream(tuple(map(self._stage_part, inputs)), estimates, stream.keys)
 
     def _stage_part(self, rows):
         part_id = self.machine.environment.create_id()
@@ -73,6 +73,28 @@ class FakeWorkspace:
         slices = [piece for item in rows for piece in item.slices]
         byte_count = math.ceil(sum(_get_bytes(self._world, s) for s in slices))
         return SpooledInput(part_id, byte_count)
+
+    async def write_outputs(self, parts, outputs, piece_id, bytes_max, priority):
+        self._world.report_event("load", self.machine)
+        await self._world.sleep_in_worker()
+        self._verify_open()
+        return self._engine.steps.write_outputs(
+            self._list_rows(parts), outputs, piece_id, bytes_max
+        )
+
+    async def merge_outputs(self, parts, outputs, copies, priority):
+        self._world.report_event("load", self.machine)
+        await self._world.sleep_in_worker()
+        self._verify_open()
+        inputs = self._list_rows(parts)
+        records = {name: self._list_rows([part]) for name, part in copies.items()}
+        for index, output in enumerate(outputs):
+            if (slices := self._engine.steps.decrypt_output(output, records)) is None:
+                return index
+            rows = inputs[output.input_index]
+            inputs[output.input_index] = Rows(rows.attempt, tuple(sorted(rows.slices + slices)))
+        self.delete_parts(parts)
+        return tuple(self._stage_part([rows]) for rows in inputs)
 
     async def send_parts(self, stream, groups, priority):
         self._verify_open()

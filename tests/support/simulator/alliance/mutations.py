@@ -9,6 +9,7 @@ from tests.support.simulator.alliance import (
     lease_scenarios,
     purge_scenarios,
     restore_scenarios,
+    retention_scenarios,
     returns,
     scenarios,
     step_scenarios,
@@ -38,6 +39,7 @@ MUTATIONS = {
     **lease_scenarios.MUTATIONS,
     **purge_scenarios.MUTATIONS,
     **restore_scenarios.MUTATIONS,
+    **retention_scenarios.MUTATIONS,
     **step_scenarios.MUTATIONS,
     **group_mutations(
         scenarios.revoke_during_execution,

@@ -3,7 +3,7 @@
 import asyncio
 
 from consentry.consent.messages import PermitGrant
-from consentry.escrow.store.objects import SAVED_STEP_GROUP, SavedStep
+from consentry.escrow.store.objects import RETAINED_GROUP, SAVED_STEP_GROUP, LocalObject
 from consentry.model.encoding import decode
 from consentry.wire.consent import Permit, get_origin_id
 from consentry.wire.signing import decode_document
@@ -31,7 +31,8 @@ def list_unrecorded_pieces(world):
     for machine in world.machines.values():
         if machine.step_store.piece_ids:
             records = machine.ledger.list_open_local(SAVED_STEP_GROUP)
-            steps = [decode(record.value, SavedStep) for record in records]
+            records += machine.ledger.list_open_local(RETAINED_GROUP)
+            steps = [decode(record.value, LocalObject) for record in records]
             recorded_ids = {piece.piece_id for step in steps for piece in step.pieces}
             piece_ids += sorted(machine.step_store.piece_ids - recorded_ids)
     return piece_ids

@@ -1,15 +1,24 @@
-"""Simulated pieces of saved steps. Each records its provenance and the key that opens it."""
+"""Simulated pieces of objects. Each records its provenance and the key that opens it."""
 
 from dataclasses import dataclass, replace
 
 from consentry.wire.saved_steps import DamagedStepError, StepPiece
 from tests.support.simulator.alliance.data import Derived
 
+_OUTPUT_BYTES = 64
+
 
 @dataclass
 class PieceContents:
     derived: Derived
     key: bytes
+
+
+@dataclass
+class EncryptedOutput:
+    key: bytes
+    plaintext: tuple  # Of `Slice`
+    slices = ()  # A staged copy has no readable rows
 
 
 class FakeStepStore:
@@ -21,6 +30,8 @@ class FakeStepStore:
         self.version = "1"
         self.piece_ids = set()
         self.corrupt_ids = set()
+        self.is_full = False
+        self._outputs = {}  # Lists of `EncryptedOutput`, by piece id
 
     async def list_pieces(self):
         return sorted(self.piece_ids)
@@ -33,6 +44,41 @@ class FakeStepStore:
             self._check_intact(piece)
         self._world.counts["fetched step pieces"] += len(pieces)
         await stream.send_parts([[] for _ in pieces])
+
+    async def send_extents(self, stream, extents, priority):
+        await self._world.sleep_in_worker()
+        if None in (records := list(map(self._read_extent, extents))):
+            raise DamagedStepError("a retained input is missing or truncated")
+        self._world.counts["outputs read for another node"] += len(extents)
+        await stream.send_parts([records])
+
+    def write_outputs(self, inputs, outputs, piece_id, bytes_max):
+        self.piece_ids.add(piece_id)
+        if self.is_full:
+            return [0] * len(outputs)
+        self._outputs[piece_id] = [
+            EncryptedOutput(item.key, (rows.slices[rows.part_numbers.index(item.part_number)],))
+            for item in outputs
+            for rows in [inputs[item.input_index]]
+        ]
+        self._world.retaining_contracts[piece_id] = inputs[0].attempt.contract_id
+        self._world.report_event("fill", self._machine)
+        return [_OUTPUT_BYTES] * len(outputs)
+
+    def decrypt_output(self, output, copies):
+        extent = output.extent
+        if extent.piece_id in copies:
+            record = copies[extent.piece_id][extent.offset // _OUTPUT_BYTES]
+        elif (record := self._read_extent(extent)) is None:
+            return None
+        self._world.require(record.key == output.key, "retention", "a key does not open its output")
+        return record.plaintext
+
+    def _read_extent(self, extent):
+        if extent.piece_id in self.piece_ids - self.corrupt_ids:
+            return self._outputs[extent.piece_id][extent.offset // _OUTPUT_BYTES]
+        self._world.counts["damaged outputs"] += 1
+        return None
 
     def write_piece(self, target, derived, byte_count):
         piece_id = f"{target.piece_prefix}-{self._machine.environment.create_id()}"

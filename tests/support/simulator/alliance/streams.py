@@ -22,6 +22,11 @@ def list_slices(scan):
     return [replace(Slice.parse(part.path), is_matched=is_matched) for part in scan.parts]
 
 
+def _omit_held_parts(attempt, scan, slices):
+    sent = {i + 1: item for i, item in enumerate(slices) if (i, True) not in scan.retained_parts}
+    return Rows(attempt, tuple(sent.values()), part_numbers=tuple(sent))
+
+
 def check_engine_version(machine, engine_version):
     if machine.world.engine_versions.get(machine.node, "1") != engine_version:
         raise ConflictError("the node has another engine version")
@@ -44,12 +49,14 @@ class Stream:
         self.is_exchange = decode(request, dict)["type"] in (
             "FetchShuffleBlocks",
             "FetchStepPieces",
+            "FetchExtents",
         )
         self.peer = receiver.node
         self.byte_count = 0
         self.start_step, self.start_time = world.loop.step_count, world.loop.now
         self.inputs = []  # The fragment and the slices of each scan
         self.has_released = False
+        self.scans = self.keys = ()
         self.received = world.loop.create_future()
         self._receiver_process, self._sender_process = receiver.process, sender.process
         self._is_reset = False
@@ -86,11 +93,13 @@ class Stream:
     async def run_until_reset(self, preparation):
         return await preparation  # A simulated one always ends soon.
 
-    async def send(self, scans):
+    async def send(self, scans, keys=()):
+        self.scans, self.keys = scans, tuple(keys)
         self.inputs = [(scan.spec, list_slices(scan)) for scan in scans]
         await self._send_inputs()
 
-    async def send_buckets(self, scan, buckets, run_id):
+    async def send_buckets(self, scan, buckets, run_id, keys=()):
+        self.scans, self.keys = [scan] * len(buckets), tuple(keys)
         bucket_hash = scan.bucket_hash
         check_engine_version(self.sender, bucket_hash.engine_version)
         self.inputs = [
@@ -106,7 +115,10 @@ class Stream:
 
     async def _send_inputs(self):
         attempt = self.attempt
-        groups = [[Rows(attempt, tuple(slices))] for _, slices in self.inputs]
+        groups = [
+            [_omit_held_parts(attempt, scan, slices)]
+            for scan, (_, slices) in zip(self.scans, self.inputs, strict=True)
+        ]
         await self._send_outcome((groups, ()))
         self.world.released_slices.update(item for _, slices in self.inputs for item in slices)
 
@@ -178,6 +190,7 @@ class Stream:
             self.world.checker.observe_exchange(self)
         elif is_intact:
             self.world.checker.observe_release(self)
+            self.world.retention_checker.observe_release(self)
             self.has_released = True
             self.world.report_event("batch", self.sender, self.receiver)
         if not departed.done():
