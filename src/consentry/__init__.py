@@ -36,6 +36,7 @@ _EXPORTS = {
     "model.errors": (
         "AuthenticationError",
         "ConflictError",
+        "InsufficientStorageError",
         "ConsentryError",
         "InvalidContractError",
         "InvalidPolicyError",

@@ -51,7 +51,18 @@ def table() -> None:
 @click.argument("name")
 @click.argument("source")
 @click.option(
-    "--mode", type=click.Choice(["append", "replace"]), default="append", show_default=True
+    "--mode",
+    type=click.Choice(["append", "replace", "upsert"]),
+    default="append",
+    show_default=True,
+)
+@click.option(
+    "--key", multiple=True, metavar="COLUMN", help="Identifies a row of an upsert. Repeatable."
+)
+@click.option(
+    "--complete-through",
+    metavar="TIME",
+    help="Declare that the table has all its rows before this ISO 8601 time. Default zone: UTC.",
 )
 @click.option(
     "--schema",
@@ -101,6 +112,8 @@ def load_table(
     name: str,
     source: str,
     mode: "LoadMode",
+    key: tuple[str, ...],
+    complete_through: str | None,
     schema_path: Path | None,
     types: dict[str, str],
     rename: dict[str, str],
@@ -133,6 +146,8 @@ def load_table(
             name,
             data,
             mode,
+            key=key,
+            complete_through=complete_through,
             schema=_override_types(schema, types),
             rename=rename,
             columns=columns or list(schema),
@@ -159,10 +174,11 @@ def list_tables() -> None:
             format_bytes(info.byte_count),
             format_time(info.loaded_at),
             info.loaded_by,
+            format_time(info.complete_through.timestamp()) if info.complete_through else "",
         )
         for info in tables
     ]
-    headers = ["Table", "Columns", "Rows", "Size", "Loaded at", "Loaded by"]
+    headers = ["Table", "Columns", "Rows", "Size", "Loaded at", "Loaded by", "Complete through"]
     print_result(tables, lambda: print_table(headers, rows))
 
 

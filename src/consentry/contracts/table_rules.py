@@ -2,7 +2,8 @@
 
 import re
 from collections.abc import Sequence
-from typing import Annotated, Literal
+from datetime import UTC, datetime
+from typing import Annotated, Literal, get_args
 
 from msgspec import Meta, Struct
 
@@ -12,7 +13,7 @@ from consentry.wire.api import Name
 from consentry.wire.storage import TableInfo
 from consentry.wire.views import Holding
 
-LoadMode = Literal["append", "replace"]
+LoadMode = Literal["append", "replace", "upsert"]
 
 PARQUET_MEDIA_TYPE = "application/vnd.apache.parquet"
 # Writers aim for parts within both targets. A part is the unit of slicing, repair and retry.
@@ -48,7 +49,14 @@ class LoadRequest(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields
     mode: LoadMode = "append"
     idempotency_key: Name | None = None  # Default: derived from `part_ids`
     # A replacement fails unless this is the table's snapshot. Empty: unless there is no such table.
+    # An upsert also accepts later appends, if it replaces none of their rows.
     expected_snapshot_id: Annotated[str, Meta(max_length=256)] | None = None
+    key: Annotated[tuple[Name, ...], Meta(max_length=COLUMN_COUNT_MAX)] = ()  # Of an upsert
+    complete_through: datetime | None = None  # Default: unchanged. Without an offset, it is in UTC.
+
+
+class PartDeletionRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    part_ids: Annotated[tuple[Name, ...], Meta(min_length=1, max_length=LOAD_PARTS_MAX)]
 
 
 class LoadInfo(Struct, frozen=True):
@@ -94,6 +102,31 @@ def normalize_table_name(name: str) -> str:
             "and do not start with a digit"
         )
     return name.lower()
+
+
+def check_load_key(mode: str, key: Sequence[str]) -> None:
+    if mode not in get_args(LoadMode):
+        raise InvalidRequestError(f"{mode=} is neither 'append' nor 'replace' nor 'upsert'")
+    if not isinstance(key, list | tuple) or not all(isinstance(name, str) for name in key):
+        raise InvalidRequestError(f"{key=} is not a list of column names")
+    if mode == "upsert" and not key:
+        raise InvalidRequestError("mode='upsert' needs a key: the columns that identify a row")
+    if mode != "upsert" and key:
+        raise InvalidRequestError(f"key applies only to mode='upsert', not to {mode=}")
+
+
+def normalize_complete_through(value: datetime | str | None) -> datetime | None:
+    """Return `value` in UTC, which is also the zone of a time without an offset."""
+    if value is None:
+        return None
+    try:
+        # The text also converts a subclass, such as a pandas timestamp.
+        time = datetime.fromisoformat(value.isoformat() if isinstance(value, datetime) else value)
+        return time.replace(tzinfo=time.tzinfo or UTC).astimezone(UTC)
+    except (OverflowError, TypeError, ValueError):
+        raise InvalidRequestError(
+            f"complete_through={value!r} is not a datetime, such as 2026-10-01T06:00:00Z"
+        ) from None
 
 
 def check_column_names(names: Sequence[str]) -> None:

@@ -17,6 +17,9 @@ CLOSED_PREFIX = "closed/"
 BOOT_PREFIX = "boot/"
 # A query also finds the votes for keys under this prefix, so their `decide` needs no later append.
 DECISION_PREFIX = "decision/"
+# The sequence of table changes. Its length decides when their records are archived.
+CATALOG_PREFIX = "catalog/"
+CATALOG_TOPIC = "catalog"
 
 
 class Record(Struct, frozen=True, array_like=True):

@@ -128,6 +128,12 @@ class OverloadedError(UnavailableError):
         return ErrorInfo(self.code, str(self), retry_after_seconds=self.retry_after_seconds)
 
 
+class InsufficientStorageError(ConflictError):
+    """A load does not fit on a node of the member. A retry fails too, until space is freed."""
+
+    code = "insufficient_storage"
+
+
 class DiskWriteError(UnavailableError):
     """A job could not write to its node's disk. Another node may have more free space."""
 

@@ -10,14 +10,14 @@ from pathlib import Path
 import msgspec
 
 from consentry.ledger.archive.reader import ArchiveFileError
-from consentry.ledger.interface import Ledger, Record
+from consentry.ledger.interface import CATALOG_PREFIX, Ledger, Record
 from consentry.model.errors import UnavailableError
 from consentry.model.files import sync_paths, sync_tree, write_file
 from consentry.node.config import ABANDONED_DIRECTORY_NAME, BLOB_DIRECTORY_NAME, LEDGER_FILE_NAME
 from consentry.runtime.tasks import TaskSet
+from consentry.tables.manifests import decode_manifest
 from consentry.tables.records import (
     BLOB_PREFIX,
-    CATALOG_PREFIX,
     PART_GROUP,
     SNAPSHOT_PREFIX,
     CatalogVersion,
@@ -53,15 +53,18 @@ def describe_tables(ledger: Ledger) -> AbandonedTables:
     with suppress(UnavailableError):
         if (record := ledger.get_last_local(CATALOG_PREFIX)) is not None:
             last_number = decode_value(record, CatalogVersion).number
-    snapshot_ids: set[str] = set()
+    names: dict[str, str] = {}  # By snapshot id
     for number in range(1, last_number + 1):
         if version := _find_value(ledger, get_sequence_key(CATALOG_PREFIX, number), CatalogVersion):
-            snapshot_ids.update(version.snapshot_ids.values())
+            names |= {snapshot_id: name for name, snapshot_id in version.snapshot_ids.items()}
     tables: dict[str, AbandonedTable] = {}
-    for snapshot_id in snapshot_ids:
-        if snapshot := _find_value(ledger, SNAPSHOT_PREFIX + snapshot_id, Snapshot):
-            table = tables.setdefault(snapshot.table.name, AbandonedTable())
-            table.blob_ids.update(part.blob.blob_id for part in snapshot.parts)
+    for snapshot_id, name in names.items():
+        with suppress(UnavailableError):
+            if record := ledger.get_local(SNAPSHOT_PREFIX + snapshot_id):
+                manifest = decode_manifest(record)
+                items = (manifest,) if isinstance(manifest, Snapshot) else manifest.appends
+                table = tables.setdefault(name, AbandonedTable())
+                table.blob_ids.update(part.blob.blob_id for item in items for part in item.parts)
     with suppress(UnavailableError):
         for record in ledger.list_open_local(PART_GROUP):
             if (upload := decode_value(record, Upload)).table is not None:

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from consentry.ledger.archive.files import DIRECTORY_NAME as ARCHIVE_DIRECTORY_NAME
 from consentry.ledger.archive.reader import ArchiveFileError
+from consentry.ledger.interface import CATALOG_PREFIX
 from consentry.ledger.replication.history import History
 from consentry.ledger.storage.database import open_database
 from consentry.ledger.storage.store import Store
@@ -29,17 +30,16 @@ from consentry.node.credential_checks import list_corrupt_credentials
 from consentry.node.locking import lock_directory
 from consentry.node.provisioning import create_empty_directory
 from consentry.tables.blob_files import compute_checksums
+from consentry.tables.manifests import Manifest, decode_manifest, resolve_snapshot
 from consentry.tables.records import (
     BLOB_GROUP,
     BLOB_PREFIX,
-    CATALOG_PREFIX,
     LOST_BLOB_PREFIX,
     PART_GROUP,
     PART_PREFIX,
     SNAPSHOT_PREFIX,
     CatalogVersion,
     LiveBlob,
-    Snapshot,
     decode_value,
 )
 from consentry.wire.storage import Blob
@@ -119,19 +119,26 @@ async def _list_missing_files(
 
 def _list_current_parts(store: Store) -> tuple[set[str], list[str]]:
     """Also return the current tables that lack a record, as after a missed write."""
+
+    def find_manifest(snapshot_id: str) -> Manifest | None:
+        with suppress(ArchiveFileError):
+            if record := store.get_record(SNAPSHOT_PREFIX + snapshot_id):
+                return decode_manifest(record)
+        return None
+
     last = store.get_last_record(CATALOG_PREFIX)
     open_keys = {entry.key for entry in store.index.find_open_entries(BLOB_GROUP, PART_GROUP)}
     part_ids, incomplete_tables = set(), []
     for name, snapshot_id in (
         decode_value(last, CatalogVersion).snapshot_ids.items() if last else ()
     ):
-        record = store.get_record(SNAPSHOT_PREFIX + snapshot_id)
-        parts = decode_value(record, Snapshot).parts if record else ()
+        snapshot = resolve_snapshot(snapshot_id, find_manifest)
+        parts = snapshot.parts if snapshot else ()
         part_ids |= {part.blob.blob_id for part in parts}
         keys = {
             prefix + part.blob.blob_id for part in parts for prefix in (BLOB_PREFIX, PART_PREFIX)
         }
-        if record is None or not keys <= open_keys:
+        if snapshot is None or not keys <= open_keys:
             incomplete_tables.append(name)
     return part_ids, incomplete_tables
 

@@ -15,9 +15,15 @@ from consentry.ledger.archive.format import MANIFEST_PREFIX
 from consentry.ledger.confirmed_time import ConfirmedTime
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import encode
-from consentry.model.errors import DiskWriteError, NotFoundError, UnavailableError
+from consentry.model.errors import (
+    DiskWriteError,
+    InsufficientStorageError,
+    NotFoundError,
+    UnavailableError,
+)
 from consentry.model.identity import NodeId
 from consentry.model.part_files import CorruptPartError, PartFile
+from consentry.runtime.cache import LruCache
 from consentry.runtime.environment import Environment
 from consentry.runtime.tasks import Backoff, TaskSet, gather_or_cancel, retry_while_unavailable
 from consentry.tables.records import (
@@ -27,9 +33,15 @@ from consentry.tables.records import (
     LiveBlob,
     decode_value,
 )
-from consentry.tables.replica import CHUNK_BYTES, BlobReplica, LostBlobError, StoreBlob
+from consentry.tables.replica import (
+    CHUNK_BYTES,
+    BlobReplica,
+    GetFreeBytes,
+    LostBlobError,
+    StoreBlob,
+)
 from consentry.transport.interface import Transport
-from consentry.wire.storage import Blob
+from consentry.wire.storage import DISK_RESERVE_BYTES, Blob
 
 SWEEP_INTERVAL_SECONDS = 3600.0
 SCRUB_INTERVAL_SECONDS = 7 * 86400.0
@@ -39,6 +51,7 @@ FETCH_DELAY_SECONDS = 5.0
 
 _FETCH_DELAY_SECONDS_MAX = 300.0
 _STORE_TIMEOUT_SECONDS = 20.0
+_SPACE_TIMEOUT_SECONDS = 1.0
 _TRANSFER_RATE_MIN_BYTES_PER_SECOND = 1 << 20
 _BATCH_SIZE = 500
 _MISSED_DELETION_INTERVAL_SECONDS = 20.0
@@ -63,6 +76,8 @@ class ReplicatedBlobStore:
         )
         self._leftover_names = self._replica.files.list_unsynced()  # Of earlier boots
         self._tasks = TaskSet()
+        # Blob ids whose deletion only a majority read has shown
+        self._missed_deletions: LruCache[str, None] = LruCache(_BATCH_SIZE)
         self._unchecked_blobs: dict[str, Blob] = {}
         self._has_unchecked_blobs = asyncio.Event()
         self._orphan_times: dict[tuple[str, float], float] = {}  # By file name and change time
@@ -100,6 +115,37 @@ class ReplicatedBlobStore:
         """Return where the file of `blob_id` belongs. It need not exist."""
         return self._replica.files.get_path(blob_id)
 
+    async def check_space(self, byte_count: int) -> None:
+        """Refuse a large upload that would take the ledger's reserve on a node that answers."""
+
+        async def check_node(node: NodeId) -> None:
+            with contextlib.suppress(UnavailableError):
+                if node == self._environment.node:
+                    free_bytes = await self._replica.run_io(self._replica.files.get_free_bytes)
+                else:
+                    free_bytes = await self._transport.call(
+                        node, GetFreeBytes(), _SPACE_TIMEOUT_SECONDS
+                    )
+                if free_bytes < DISK_RESERVE_BYTES + byte_count:
+                    raise InsufficientStorageError(
+                        f"the load does not fit on node {node}: its next part has "
+                        f"{byte_count >> 20} MiB, {free_bytes >> 20} MiB are free, and the ledger "
+                        f"reserves {DISK_RESERVE_BYTES >> 20} MiB. Nothing was loaded"
+                    )
+
+        if byte_count > CHUNK_BYTES:
+            nodes = self._environment.roster.get_member(self._environment.member).node_ids
+            await gather_or_cancel(
+                check_node(n) for n in nodes if not self._transport.is_suspected(n)
+            )
+
+    def is_removed(self, blob: Blob) -> bool:
+        """Return whether this node knows that the blob is deleted, and has no verified file."""
+        blob_id = blob.blob_id
+        return not self._replica.has_verification(blob_id) and (
+            blob_id in self._missed_deletions or self._is_deleted(blob_id)
+        )
+
     async def receive(self, blob_id: str, chunks: AsyncIterable[bytes]) -> None:
         """Write `chunks` to a new, uncommitted file."""
         await self._replica.receive(blob_id, chunks)
@@ -132,6 +178,7 @@ class ReplicatedBlobStore:
                     if isinstance(error, LostBlobError):
                         self._ledger.publish([Record(LOST_BLOB_PREFIX + blob.blob_id, b"", 0.0)])
                     raise
+                self._missed_deletions.put(blob.blob_id, None)
             else:
                 return self.get_path(blob.blob_id)
         raise NotFoundError(f"blob {blob.blob_id} was deleted")

@@ -7,7 +7,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from consentry.ledger.interface import Ledger, Record
+from consentry.ledger.interface import CATALOG_PREFIX, CATALOG_TOPIC, Ledger, Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome, add_audit_listener
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import NotFoundError, StaleRequestError, UnavailableError
@@ -21,9 +21,8 @@ from consentry.tables.change_lock import (
     AppendBackoff,
     ChangeLock,
 )
+from consentry.tables.manifests import Manifest, decode_manifest, encode_manifest, resolve_snapshot
 from consentry.tables.records import (
-    CATALOG_PREFIX,
-    CATALOG_TOPIC,
     CONTENTION_PREFIX,
     EVENT_PREFIX,
     PURGE_GROUP,
@@ -113,12 +112,31 @@ class VersionedCatalog:
     async def read_snapshot(self, snapshot_id: str) -> Snapshot:
         snapshot = self._snapshots.get(snapshot_id)
         if snapshot is None:
-            key = SNAPSHOT_PREFIX + snapshot_id
-            record = self._ledger.get_local(key) or (await self._ledger.read([key])).get(key)
-            if record is None:
+            if (snapshot := await self._resolve_snapshot(snapshot_id)) is None:
                 return self._describe_lost_snapshot(snapshot_id)
-            snapshot = decode_value(record, Snapshot)
             self._snapshots.put(snapshot_id, snapshot)
+        return snapshot
+
+    async def _resolve_snapshot(self, snapshot_id: str) -> Snapshot | None:
+        """Use the local replica, and ask a majority for the manifests that it lacks."""
+        manifests: dict[str, Manifest | None] = {}
+        missing_keys: list[str] = []
+
+        def find_manifest(manifest_id: str) -> Manifest | None:
+            if (key := SNAPSHOT_PREFIX + manifest_id) not in manifests:
+                if cached := self._snapshots.get(manifest_id):
+                    return cached
+                if record := self._ledger.get_local(key):
+                    manifests[key] = decode_manifest(record)
+                else:
+                    missing_keys.append(key)
+            return manifests.get(key)
+
+        while (snapshot := resolve_snapshot(snapshot_id, find_manifest)) is None and missing_keys:
+            records = await self._ledger.read(tuple(missing_keys))
+            for key in missing_keys:
+                manifests[key] = decode_manifest(records[key]) if key in records else None
+            missing_keys.clear()
         return snapshot
 
     async def find_snapshot(self, snapshot_id: str) -> Snapshot | None:
@@ -138,9 +156,9 @@ class VersionedCatalog:
                 return Snapshot(TableInfo(name, (), snapshot_id, 0, 0, 0.0, ""), ())
         raise NotFoundError(f"snapshot {snapshot_id} does not exist")
 
-    async def write_snapshot(self, snapshot: Snapshot) -> None:
-        key = SNAPSHOT_PREFIX + snapshot.table.snapshot_id
-        await self._ledger.append([Record(key, encode(snapshot), snapshot.table.loaded_at)])
+    async def write_snapshot(self, snapshot: Snapshot, base: Snapshot | None = None) -> None:
+        key, value = SNAPSHOT_PREFIX + snapshot.table.snapshot_id, encode_manifest(snapshot, base)
+        await self._ledger.append([Record(key, value, snapshot.table.loaded_at)])
 
     async def commit_change(
         self,

@@ -126,6 +126,16 @@ def remove_matches(
             f"SELECT {format_expression(condition)} IS TRUE FROM {format_relation([part], columns)}"
         )
         is_removed = connection.sql(sql).to_arrow_table().column(0).combine_chunks()
+    return remove_masked_rows(part, columns, is_removed, segment_lengths, output_path)
+
+
+def remove_masked_rows(
+    part: PartFile,
+    columns: tuple[Column, ...],
+    is_removed: pyarrow.Array,
+    segment_lengths: tuple[int, ...],
+    output_path: str,
+) -> tuple[str, list[int]]:
     checksum = _write_remaining_rows(part, columns, is_removed, output_path)
     counts = []
     for length in segment_lengths:

@@ -3,7 +3,9 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
+from datetime import datetime
 from functools import partial
+from itertools import dropwhile
 from typing import Any
 
 from msgspec.structs import replace
@@ -13,6 +15,7 @@ from consentry.contracts.table_rules import (
     ColumnRequest,
     DeletionRequest,
     LoadInfo,
+    LoadMode,
     TableChange,
     check_column_names,
     normalize_table_name,
@@ -30,7 +33,6 @@ from consentry.model.identity import User
 from consentry.model.part_files import CorruptPartError
 from consentry.runtime.cache import LruCache
 from consentry.runtime.environment import Environment
-from consentry.runtime.tasks import gather_or_cancel
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.change_lock import RESERVATION_SECONDS
 from consentry.tables.parts import PartStore
@@ -43,6 +45,7 @@ from consentry.tables.purging import (
 from consentry.tables.records import CatalogVersion, Part, Snapshot
 from consentry.tables.removal import Removal, RowRemover
 from consentry.tables.retention import PartRetention
+from consentry.tables.retirement import PartRetirement
 from consentry.tables.staleness import check_expected_snapshot
 from consentry.wire.records import EventRecord
 from consentry.wire.storage import TableInfo
@@ -62,12 +65,14 @@ class TableMutations:
         catalog: VersionedCatalog,
         parts: PartStore,
         retention: PartRetention,
+        retirement: PartRetirement,
         engine: Engine,
     ) -> None:
         self._environment = environment
         self._catalog = catalog
         self._parts = parts
         self._retention = retention
+        self._retirement = retirement
         self._engine = engine
         # By table, condition and the snapshot id of a refusal. Only the immediate retry of a stale
         # deletion reuses its parts, since a condition may depend on the time.
@@ -81,24 +86,23 @@ class TableMutations:
         The list ends before a load whose snapshot is lost, so that its first is always the latest.
         """
         snapshot = await self._read_table(await self._catalog.read_current(), name)
-        loads = snapshot.loads[::-1]
-        originals = await gather_or_cancel(
-            self._catalog.find_snapshot(load.load_id) for load in loads
-        )
-        infos = []
-        for load, original in zip(loads, originals, strict=True):
-            if original is None:
-                break
+        infos: list[LoadInfo] = []
+        for load in snapshot.loads:  # In this order, each delta finds its base in the cache.
+            await asyncio.sleep(0)  # Local reads do not yield to the event loop
+            if (original := await self._catalog.find_snapshot(load.load_id)) is None:
+                infos.clear()
+                continue
+            mode: LoadMode = "replace" if original.replaced_snapshot_id else "append"
             infos.append(
                 LoadInfo(
                     load.load_id,
-                    "replace" if original.replaced_snapshot_id else "append",
+                    "upsert" if load.is_upsert else mode,
                     load.row_count,
                     original.table.loaded_at,
                     original.table.loaded_by,
                 )
             )
-        return infos
+        return infos[::-1]
 
     async def undo_load(
         self,
@@ -123,13 +127,25 @@ class TableMutations:
                 remover.set_version(version)
                 removal = await remover.remove_load(base, load_id)
                 snapshot = await self._apply_removal(user, version, base, removal)
+                # Undoing a later upsert would bring these rows back.
+                later_loads = dropwhile(lambda load: load.load_id != load_id, base.loads)
+                is_edited = base.is_edited or any(load.is_upsert for load in later_loads)
+                complete_through = await self._find_earlier_complete_through(base, original)
+                table = replace(snapshot.table, complete_through=complete_through)
+                snapshot = replace(snapshot, table=table, is_edited=is_edited)
                 return version, await self._reset_inferred_types(snapshot)
             replaced = await self._catalog.read_snapshot(original.replaced_snapshot_id)
-            is_deleted = set(await self._parts.select_undeleted(replaced.parts)) < set(
-                replaced.parts
+            _check_restorable(version, base, original, is_deleted=False)
+            parts = None
+            with suppress(NotFoundError):
+                parts = await self._retirement.restore_parts(replaced.parts, version)
+            is_deleted = parts is None or set(await self._parts.select_undeleted(parts)) < set(
+                parts
             )
             _check_restorable(version, base, original, is_deleted)
-            restored = self._derive_snapshot(user, replaced, removal_version=version.number + 1)
+            restored = self._derive_snapshot(
+                user, replaced, parts, removal_version=version.number + 1
+            )
             restored_ids = (*version.restored_snapshot_ids, restored.table.snapshot_id)
             return replace(version, restored_snapshot_ids=restored_ids), restored
 
@@ -251,6 +267,15 @@ class TableMutations:
         snapshot = await self._catalog.read_snapshot(version.event.details["snapshot_id"])
         return snapshot.table, await delete_history(self._catalog, self._parts, version, snapshot)
 
+    async def _find_earlier_complete_through(
+        self, current: Snapshot, original: Snapshot
+    ) -> datetime | None:
+        """Return what holds without the append that created `original`. Later loads assumed it."""
+        previous = original.append and await self._catalog.find_snapshot(original.append.base_id)
+        earlier = previous.table.complete_through if previous else None
+        latest = current.table.complete_through
+        return min(earlier, latest) if earlier and latest else None
+
     async def _reset_inferred_types(self, snapshot: Snapshot) -> Snapshot:
         """Take the type from each column that got it from an append, and has no value left."""
         names, columns = snapshot.inferred_columns, snapshot.table.columns
@@ -366,9 +391,8 @@ class TableMutations:
             loaded_at=self._environment.get_time(),
             loaded_by=user.name,
         )
-        return replace(
-            base, table=table, parts=parts, replaced_snapshot_id=None, purge=None, **changes
-        )
+        base = replace(base, replaced_snapshot_id=None, purge=None, append=None)
+        return replace(base, table=table, parts=parts, prefix_id="", edit_id="", **changes)
 
 
 def _check_restorable(
@@ -381,10 +405,13 @@ def _check_restorable(
         problem = "the replaced data is older than the retention period"
     elif is_deleted:
         problem = "the replaced data has been deleted"
-    elif len(current.loads) > 1:
-        problem = f"{len(current.loads) - 1} later load(s) have to be undone first"
+    elif later_count := [load.load_id for load in current.loads[::-1]].index(
+        replacement.snapshot_id
+    ):
+        problem = f"{later_count} later load(s) have to be undone first"
     if problem:
+        action = "replaced rows of" if original.loads[-1].is_upsert else "replaced"
         raise ConflictError(
-            f"load {replacement.snapshot_id} replaced table {replacement.name!r}, and the earlier "
+            f"load {replacement.snapshot_id} {action} table {replacement.name!r}, and the earlier "
             f"contents cannot be restored: {problem}"
         )

@@ -15,7 +15,7 @@ from consentry.columnar.parquet_checks import (
     find_misdescribed_columns,
 )
 from consentry.columnar.part_options import choose_part_options
-from consentry.contracts.table_rules import ROW_GROUP_SIZE, check_column_names
+from consentry.contracts.table_rules import ROW_GROUP_SIZE, UNDETERMINED_TYPE, check_column_names
 from consentry.ir.plan import Column
 from consentry.model.errors import InvalidRequestError, UnavailableError
 from consentry.model.part_files import PartFile, PartTooWideError
@@ -87,6 +87,20 @@ def merge_parts(parts: tuple[PartFile, ...], columns: tuple[Column, ...], output
     """Write the rows of `parts`, in order, to one Parquet file. Columns are matched by name."""
     with mount_parts(parts), open_cursor() as cursor:
         return write_part(cursor, f"FROM {format_relation(parts, columns)}", output_path)
+
+
+def copy_rows(
+    part: PartFile, columns: tuple[Column, ...], row_offset: int, row_count: int, output_path: str
+) -> str:
+    """Write a range of the rows of `part` with `columns`, to which a merge may have given types."""
+    items = ", ".join(
+        f"{'NULL AS ' * (column.type == UNDETERMINED_TYPE)}{quote_identifier(column.name)}"
+        for column in columns
+    )
+    with mount_parts([part]), open_cursor() as cursor:
+        relation = format_relation([part], [c for c in columns if c.type != UNDETERMINED_TYPE])
+        sql = f"SELECT {items} FROM {relation} LIMIT {row_count} OFFSET {row_offset}"
+        return write_part(cursor, sql, output_path)
 
 
 def write_part(cursor: Cursor, sql: str, output_path: str) -> str:

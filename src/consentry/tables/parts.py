@@ -2,7 +2,8 @@
 
 import asyncio
 from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Sequence
-from typing import TypeVar
+from contextlib import AbstractContextManager
+from typing import Any, TypeVar
 
 from blake3 import blake3
 from msgspec.structs import replace
@@ -27,9 +28,11 @@ from consentry.tables.records import (
     BLOB_PREFIX,
     PART_GROUP,
     PART_PREFIX,
+    RETIRED_PREFIX,
     CatalogVersion,
     LiveBlob,
     Part,
+    Retirement,
     Upload,
     decode_value,
 )
@@ -117,7 +120,42 @@ class PartStore:
             with self._blobs.repair_on_corruption(files):
                 return await self._engine.run_task(f"{_TASK_MODULE}:merge_parts", arguments, str)
 
-        return await self._create(write_file, table, catalog_version)
+        inputs = tuple((part.blob.blob_id, part.row_count) for part in parts)
+        return await self._create(write_file, table, catalog_version, merge_inputs=inputs)
+
+    async def copy_rows(
+        self, original: Upload, source: Part, row_offset: int, current: CatalogVersion | None
+    ) -> Upload:
+        """Write `original` again from `source`: temporarily, or for the successor of `current`."""
+
+        async def write_file(blob_id: str) -> str:
+            files = await self._blobs.get_part_files([source.blob])
+            path = str(self._blobs.get_path(blob_id))
+            arguments = (*files, original.columns, row_offset, original.part.row_count, path)
+            with self._blobs.repair_on_corruption(files):
+                return await self._engine.run_task(f"{_TASK_MODULE}:copy_rows", arguments, str)
+
+        table, number = original.table, original.catalog_version
+        async with self._upkeep_slots:
+            if current is not None:
+                return await self._create(write_file, table, current.number)
+            return await self._create(
+                write_file, table, number, StaleRequestError, is_temporary=True
+            )
+
+    def repair_on_corruption(self, files: Sequence[PartFile]) -> AbstractContextManager[None]:
+        return self._blobs.repair_on_corruption(files)
+
+    def is_deleted(self, part: Part) -> bool:
+        """Return whether this node has learned of the part's deletion."""
+        return self._blobs.is_removed(part.blob)
+
+    async def read_retirements(self, part_ids: Sequence[str]) -> dict[str, Retirement]:
+        records = await self._read_records([RETIRED_PREFIX + part_id for part_id in part_ids])
+        return {
+            key.removeprefix(RETIRED_PREFIX): decode_value(record, Retirement)
+            for key, record in records.items()
+        }
 
     async def scan(
         self,
@@ -173,8 +211,8 @@ class PartStore:
 
     async def select_undeleted(self, parts: Sequence[Part]) -> list[Part]:
         by_key = {CLOSED_PREFIX + BLOB_PREFIX + part.blob.blob_id: part for part in parts}
-        closures = await self._read_records(sorted(by_key))
-        return [by_key[key] for key in sorted(by_key) if key not in closures]
+        closures = await self._read_records(list(by_key))  # Neighbours share an archive file.
+        return [part for key, part in by_key.items() if key not in closures]
 
     async def _read_records(self, keys: Sequence[str]) -> dict[str, Record]:
         records: dict[str, Record] = {}
@@ -208,6 +246,7 @@ class PartStore:
         table: str | None,
         catalog_version: int,
         purge_error_type: type[UnavailableError | StaleRequestError] = UnavailableError,
+        **fields: Any,
     ) -> Upload:
         """`write_file` returns the checksum of its bytes from before it wrote them."""
         blob_id = self._environment.create_id()
@@ -226,6 +265,7 @@ class PartStore:
             upload = Upload(
                 part, description.columns, now, catalog_version, table, description.statistics
             )
+            upload = replace(upload, **fields)
             await self._commit_upload(upload, purge_error_type)
         except BaseException:
             await asyncio.shield(self._blobs.discard(blob_id))  # This needs no majority.

@@ -79,7 +79,9 @@ async def delete_history(
                 table_names[purge.snapshot_id] = purge.table
     del table_names[snapshot.table.snapshot_id]
     affected_ids = []
-    parts_by_table: defaultdict[str, set[Part]] = defaultdict(set)  # Since each one's last purge
+    last_ids: dict[str, str] = {}  # By table name
+    # Since each one's last purge, and in the order of their records in the archive
+    parts_by_table: defaultdict[str, dict[Part, None]] = defaultdict(dict)
     for snapshot_id, table_name in table_names.items():
         await asyncio.sleep(0)  # Local reads do not yield to the event loop
         if (earlier := await catalog.find_snapshot(snapshot_id)) is None:
@@ -88,15 +90,18 @@ async def delete_history(
             continue
         if earlier.purge is not None:
             parts_by_table[table_name].clear()
-        parts_by_table[table_name].update(earlier.parts)
+        is_base_listed = earlier.append and earlier.append.base_id == last_ids.get(table_name)
+        new_parts = earlier.append.parts if earlier.append and is_base_listed else earlier.parts
+        parts_by_table[table_name] |= dict.fromkeys(new_parts)
+        last_ids[table_name] = snapshot_id
         if table_name != name:
             # An undo can restore this snapshot, even if its catalog version is lost.
             replaced_id = earlier.replaced_snapshot_id
             if replaced_id and (replaced := await catalog.find_snapshot(replaced_id)):
-                parts_by_table[table_name].update(replaced.parts)
+                parts_by_table[table_name] |= dict.fromkeys(replaced.parts)
         elif not kept_parts.issuperset(earlier.parts):
             affected_ids.append(snapshot_id)
-    own_parts = parts_by_table.pop(name, set())
+    own_parts = parts_by_table.pop(name, {})
     kept_parts.update(*parts_by_table.values())
     # Release 0.5.0 let a later load add an upload whose columns the purged table had never had.
     if any(item.table is None for item in version.purges):
@@ -110,8 +115,11 @@ async def delete_history(
         for upload in await parts.list_uploads()
         if upload.part not in kept_parts and is_purged(version, upload)
     ]
-    covered += await parts.select_undeleted(list(own_parts - kept_parts - set(covered)))
+    listed_parts = kept_parts.union(covered)
+    covered += await parts.select_undeleted(
+        [part for part in own_parts if part not in listed_parts]
+    )
     covered += snapshot.purge.parts
     for offset in range(0, len(covered), _DELETION_BATCH_SIZE):
         await gather_or_cancel(map(parts.delete, covered[offset : offset + _DELETION_BATCH_SIZE]))
-    return PurgedHistory(len((own_parts - kept_parts).union(covered)), tuple(affected_ids))
+    return PurgedHistory(len((own_parts.keys() - kept_parts).union(covered)), tuple(affected_ids))

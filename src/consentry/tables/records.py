@@ -5,7 +5,8 @@
 | `blob/<blob>`     | `LiveBlob`; open until the blob is deleted                        |
 | `lost/<blob>`     | Empty; every node has once answered that it lacks the file        |
 | `part/<blob>`     | `Upload`; open until retention removes the part                   |
-| `snapshot/<id>`   | `Snapshot`                                                        |
+| `retired/<blob>`  | `Retirement`; no later catalog version adds the part              |
+| `snapshot/<id>`   | `Snapshot` or `SnapshotDelta`                                     |
 | `catalog/<n>`     | `CatalogVersion`; decided, then appended; topic `catalog`         |
 | `tick/<n>`        | `Tick`; decided at least an hour after tick n - 1                 |
 | `purge/<n>`       | Empty; open until the purge of catalog version n is complete      |
@@ -13,6 +14,7 @@
 | `event/<change>`  | The `EventRecord` of a version; also its idempotency record       |
 """
 
+from datetime import datetime
 from typing import TypeVar
 
 from msgspec import Struct
@@ -28,15 +30,15 @@ from consentry.wire.storage import Blob, TableInfo
 ValueT = TypeVar("ValueT", bound="StoredValue")
 
 FORMAT_VERSION = 1
+DELTA_FORMAT_VERSION = 2
 
 BLOB_PREFIX = "blob/"
 BLOB_GROUP = "blobs"
 LOST_BLOB_PREFIX = "lost/"
 PART_PREFIX = "part/"
 PART_GROUP = "parts"
+RETIRED_PREFIX = "retired/"
 SNAPSHOT_PREFIX = "snapshot/"
-CATALOG_PREFIX = "catalog/"
-CATALOG_TOPIC = "catalog"
 TICK_PREFIX = "tick/"
 PURGE_PREFIX = "purge/"
 PURGE_GROUP = "purges"
@@ -67,13 +69,30 @@ class Upload(StoredValue, frozen=True):
     catalog_version: int = 0  # Its rows were read or received under this version, or a later one
     table: str | None = None  # The only table that may load it. None allows any
     statistics: tuple[ColumnStatistics, ...] = ()  # For each of `columns`. Empty up to 0.5.0
+    merge_inputs: tuple[tuple[str, int], ...] = ()  # Their blob ids and row counts, in order
+    is_temporary: bool = False  # A copy of a retired part, which no snapshot names
 
 
-class LoadSpan(Struct, frozen=True, array_like=True):
+class Retirement(StoredValue, frozen=True):
+    merged_part: Part | None  # Has the rows of the retired part. None for a discarded upload
+    row_offset: int
+
+
+class LoadSpan(Struct, frozen=True, array_like=True, omit_defaults=True):
     """The consecutive rows that remain of one load."""
 
     load_id: str  # The id of the snapshot that the load created
     row_count: int
+    is_upsert: bool = False
+
+
+class Append(Struct, frozen=True, array_like=True):
+    """Turns the snapshot `base_id` into the snapshot `load.load_id`."""
+
+    base_id: str
+    load: LoadSpan
+    kept_part_count: int
+    parts: tuple[Part, ...]  # These follow the kept ones.
 
 
 class Purge(Struct, frozen=True):
@@ -107,9 +126,25 @@ class Snapshot(StoredValue, frozen=True):
     is_edited: bool = False  # By a deletion or a new column, since the table was replaced
     barrier_version: int = 0  # The table's entry in `CatalogVersion.barrier_versions` at that time
     inferred_columns: tuple[str, ...] = ()  # Those that had no type until an append gave them one
-    # These two describe only the change that created this snapshot.
+    # An empty id stands for the snapshot's own.
+    prefix_id: str = ""  # The last snapshot that no append created. Its rows come first.
+    edit_id: str = ""  # The last snapshot that neither an append nor an upsert created
+    delta_count: int = 0  # Manifests since the last checkpoint
+    # These three describe only the change that created this snapshot.
     replaced_snapshot_id: str | None = None
     purge: Purge | None = None
+    append: Append | None = None
+
+
+class SnapshotDelta(StoredValue, frozen=True, omit_defaults=True):
+    """The stored form of most snapshots that an append creates."""
+
+    appends: tuple[Append, Append]  # It repeats its base's, so that any one manifest may be lost.
+    load_count: int
+    loaded_at: float
+    loaded_by: str
+    barrier_version: int = 0
+    complete_through: datetime | None = None
 
 
 class CatalogVersion(StoredValue, frozen=True):

@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 
+from consentry.ir.plan import Column
 from consentry.runtime.tasks import gather_or_cancel
 from consentry.tables.parts import PartStore
 from consentry.tables.records import CatalogVersion, LoadSpan, Part, Snapshot, Upload
@@ -52,12 +53,28 @@ class RowRemover:
     async def remove_matches(
         self, snapshot: Snapshot, condition: str, member_time: float
     ) -> Removal:
-        columns = snapshot.table.columns
+        arguments = (snapshot.table.columns, condition, member_time)
+        return await self._remove_rows(snapshot, _TASK_MODULE, arguments)
+
+    async def remove_keys(
+        self,
+        snapshot: Snapshot,
+        columns: tuple[Column, ...],
+        key: tuple[str, ...],
+        new_parts: Sequence[Part],
+    ) -> Removal:
+        """Remove the rows whose `key` is in `new_parts`."""
+        files = await self._parts.get_files(new_parts)
+        with self._parts.repair_on_corruption(files):
+            return await self._remove_rows(snapshot, "tables.upsert_tasks", (columns, key, files))
+
+    async def _remove_rows(
+        self, snapshot: Snapshot, module: str, arguments: tuple[object, ...]
+    ) -> Removal:
+        """`module` has the tasks `count_matches` and `remove_matches`, which take `arguments`."""
 
         async def count_matches(parts: Sequence[Part]) -> None:
-            counts = await self._parts.scan(
-                f"{_TASK_MODULE}:count_matches", parts, (columns, condition, member_time), list[int]
-            )
+            counts = await self._parts.scan(f"{module}:count_matches", parts, arguments, list[int])
             self._match_counts.update(zip(parts, counts, strict=True))
 
         async def remove_from_part(part: Part, segments: _Segments) -> _PartOutcome:
@@ -65,9 +82,9 @@ class RowRemover:
             if self._match_counts[part] in (0, part.row_count):
                 return _PartOutcome(lengths if self._match_counts[part] else ())
             upload, counts = await self._parts.rewrite(
-                f"{_TASK_MODULE}:remove_matches",
+                f"{module}:remove_matches",
                 part,
-                (columns, condition, member_time, lengths),
+                (*arguments, lengths),
                 snapshot.table.name,
                 self._catalog_version,
             )
@@ -116,7 +133,7 @@ class RowRemover:
                 parts.append(outcome.upload.part)
                 uploads.append(outcome.upload)
         loads = (
-            LoadSpan(load.load_id, load.row_count - removed_counts[load.load_id])
+            LoadSpan(load.load_id, load.row_count - removed_counts[load.load_id], load.is_upsert)
             for load in snapshot.loads
         )
         return Removal(tuple(parts), tuple(loads), tuple(uploads))

@@ -63,7 +63,8 @@ class RepeatedLoads:
             "dropped, or rows were removed from it. Nothing was loaded now; use a new key to load "
             "all its rows again, including any that remain"
         )
-        if any(details[field] != recorded[field] for field in ("table", "mode", "row_count")):
+        fields = ("table", "mode", "row_count", "key", "complete_through")
+        if any(details.get(field) != recorded.get(field) for field in fields):
             raise mismatch
         if (snapshot_id := (await self._catalog.read_current()).snapshot_ids.get(name)) is None:
             raise removal

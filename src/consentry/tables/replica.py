@@ -69,6 +69,13 @@ class ReadBlobChunk(Request[bytes], frozen=True):
     offset: int
 
 
+class GetFreeBytes(Request[int], frozen=True):
+    """Returns the free space of the volume that has the callee's blobs."""
+
+    tag = "GetFreeBytes"
+    is_internal: ClassVar[bool] = True
+
+
 class BlobReplica:
     def __init__(
         self,
@@ -92,6 +99,7 @@ class BlobReplica:
         self._download_slots = asyncio.Semaphore(_LARGE_OPERATIONS_MAX)
         transport.register(StoreBlob, self._handle_store)
         transport.register(ReadBlobChunk, self._handle_read_chunk)
+        transport.register(GetFreeBytes, self._handle_free_bytes)
 
     async def stop(self) -> None:
         await self._tasks.stop()
@@ -106,6 +114,9 @@ class BlobReplica:
             and asyncio.get_running_loop().time() - verified_at < lifetime_seconds
             and self.files.get_fingerprint(blob.blob_id) == copy.fingerprint
         )
+
+    def has_verification(self, blob_id: str) -> bool:
+        return blob_id in self._verified
 
     def get_part_file(self, blob: Blob) -> PartFile | None:
         """Return None unless a verification, of any age, has provided the block checksums."""
@@ -169,6 +180,9 @@ class BlobReplica:
         return await self.run_io(
             self.files.read_range, request.blob.blob_id, request.offset, CHUNK_BYTES
         )
+
+    async def _handle_free_bytes(self, peer: Peer, request: GetFreeBytes) -> int:
+        return await self.run_io(self.files.get_free_bytes)
 
     async def _hash_file(self, blob: Blob) -> None:
         async with _limit_if_large(blob, self._verification_slots):

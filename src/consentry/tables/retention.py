@@ -45,11 +45,15 @@ class PartRetention:
     async def check_uploads(self, current: CatalogVersion, uploads: Sequence[Upload]) -> None:
         """Raise `ConflictError` unless the successor of `current` may add `uploads` to a table."""
         version_min = await self.find_upload_version_min(current)
-        undeleted_parts = set(await self._parts.select_undeleted([item.part for item in uploads]))
+        parts = [upload.part for upload in uploads]
+        retired_ids = await self._parts.read_retirements([part.blob.blob_id for part in parts])
+        undeleted_parts = set(await self._parts.select_undeleted(parts))
         for upload in uploads:
             if (
                 upload.catalog_version < version_min
                 or upload.part not in undeleted_parts
+                or upload.part.blob.blob_id in retired_ids
+                or upload.is_temporary
                 or is_purged(current, upload)
             ):
                 raise ConflictError(

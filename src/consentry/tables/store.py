@@ -1,51 +1,59 @@
 """A member's tables: atomic loads, and reads of immutable snapshots."""
 
+import asyncio
+import logging
 from collections.abc import AsyncIterable, Sequence
 from contextlib import AbstractContextManager, suppress
 from functools import partial
+from typing import NoReturn
 
 from msgspec.structs import replace
 
 from consentry.contracts.table_rules import (
-    LoadMode,
     LoadRequest,
     UploadedPart,
+    check_load_key,
+    normalize_complete_through,
     normalize_table_name,
-    unite_columns,
 )
-from consentry.ir.plan import Column
-from consentry.ledger.interface import Ledger
+from consentry.ledger.interface import CATALOG_PREFIX, Ledger, Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.encoding import compute_digest
 from consentry.model.errors import (
     ConflictError,
+    ConsentryError,
     InvalidRequestError,
     NotFoundError,
     RefusalReason,
     RefusedError,
 )
 from consentry.model.identity import User
-from consentry.model.part_files import PartFile, PartTooWideError
+from consentry.model.part_files import PartFile
 from consentry.runtime.environment import Environment
 from consentry.runtime.tasks import TaskSet
 from consentry.tables.blobs import ReplicatedBlobStore
 from consentry.tables.catalog import VersionedCatalog, add_barrier
-from consentry.tables.layout import find_merge_start
+from consentry.tables.loads import Load
 from consentry.tables.mutations import TableMutations
 from consentry.tables.parts import PartStore
-from consentry.tables.records import CatalogVersion, LoadSpan, Snapshot, Upload
+from consentry.tables.records import CatalogVersion
 from consentry.tables.repeated_loads import RepeatedLoads
 from consentry.tables.replica import LostBlobError
 from consentry.tables.retention import PartRetention
+from consentry.tables.retirement import PartRetirement
 from consentry.tables.staleness import check_expected_snapshot, get_snapshot_id
 from consentry.tables.ticks import Ticks
-from consentry.wire.records import EventRecord
+from consentry.wire.records import EventRecord, get_sequence_number
 from consentry.wire.storage import TableInfo
 from consentry.workers.interface import Engine
 
 RETENTION_INTERVAL_SECONDS = 6 * 3600.0
 TABLE_COUNT_MAX = 1000
-LOAD_HISTORY_LENGTH_MAX = 500  # Every manifest lists this many recent loads
+RETIREMENT_INTERVAL_SECONDS = 3600.0
+
+_VERSIONS_PER_RETIREMENT = 250
+
+_logger = logging.getLogger(__name__)
 
 
 class TableStore:
@@ -53,23 +61,30 @@ class TableStore:
         self, environment: Environment, ledger: Ledger, blobs: ReplicatedBlobStore, engine: Engine
     ) -> None:
         self._environment = environment
+        self._ledger = ledger
         self._blobs = blobs
         self._catalog = VersionedCatalog(environment, ledger)
         self._parts = PartStore(environment, ledger, blobs, engine, self._catalog)
         self._repeated_loads = RepeatedLoads(ledger, self._catalog, self._parts)
         ticks = Ticks(environment, ledger)
         self._retention = PartRetention(environment, self._catalog, self._parts, ticks)
+        self._tasks = TaskSet()
+        self._retirement = PartRetirement(
+            environment, ledger, self._catalog, self._parts, self._retention, self._tasks
+        )
+        self._is_retirement_due = asyncio.Event()
         self.upkeep = TableMutations(
-            environment, self._catalog, self._parts, self._retention, engine
+            environment, self._catalog, self._parts, self._retention, self._retirement, engine
         )
         self._listing: tuple[int, dict[str, TableInfo]] = (0, {})  # With its version number
-        self._tasks = TaskSet()
 
     def start(self) -> None:
         """Start the periodic retention. The ledger must be active."""
         self._tasks.start(self._retention.commit_ticks())
         self._tasks.start(self.apply_retention())
         self._tasks.start_periodic(RETENTION_INTERVAL_SECONDS, self.apply_retention)
+        self._tasks.start(self._retire_periodically())
+        self._ledger.add_listener(CATALOG_PREFIX, self._handle_version)
 
     async def stop(self) -> None:
         await self._tasks.stop()
@@ -77,8 +92,11 @@ class TableStore:
     async def list_tables(self) -> dict[str, TableInfo]:
         version = await self._catalog.read_current()
         if self._listing[0] != version.number:
-            snapshots = await self._catalog.read_snapshots(version.snapshot_ids.values())
-            tables = {item.table.name: item.table for item in snapshots if item.table.columns}
+            infos = {info.snapshot_id: info for info in self._listing[1].values()}
+            ids = version.snapshot_ids.values()
+            snapshots = await self._catalog.read_snapshots(key for key in ids if key not in infos)
+            infos |= {item.table.snapshot_id: item.table for item in snapshots}
+            tables = {infos[key].name: infos[key] for key in ids if infos[key].columns}
             self._listing = (version.number, tables)
         return dict(self._listing[1])
 
@@ -87,7 +105,9 @@ class TableStore:
             snapshot = await self._catalog.read_snapshot(snapshot_id)
             if not snapshot.table.columns:
                 raise NotFoundError(f"snapshot {snapshot_id} was lost")
-            return await self._parts.get_files([part for part in snapshot.parts if part.row_count])
+            return await self._retirement.get_files(
+                [part for part in snapshot.parts if part.row_count]
+            )
         except (NotFoundError, LostBlobError):
             member = self._environment.member
             raise RefusedError(
@@ -105,10 +125,12 @@ class TableStore:
         chunks: AsyncIterable[bytes],
         outcome: RequestOutcome = UNRECORDED,
         table: str | None = None,
+        byte_count: int = 0,
     ) -> UploadedPart:
         """Validate a Parquet file, and return once a majority of nodes has synced it."""
         user.require_role("admin")
         name = None if table is None else normalize_table_name(table)
+        await self._blobs.check_space(byte_count)
         part = (await self._parts.receive(chunks, name, outcome)).part
         return UploadedPart(part.blob.blob_id, part.row_count)
 
@@ -116,6 +138,11 @@ class TableStore:
         """Delete an uploaded part whose id nobody has learned."""
         [upload] = await self._parts.read_uploads([part_id])
         await self._parts.delete(upload.part)
+
+    async def discard_unused_parts(self, user: User, part_ids: Sequence[str]) -> None:
+        """Delete those of the uploaded parts that no load has added to a table."""
+        user.require_role("admin")
+        await self._retirement.discard_uploads(await self._parts.read_uploads(part_ids))
 
     async def load_table(
         self, user: User, name: str, request: LoadRequest, outcome: RequestOutcome = UNRECORDED
@@ -125,6 +152,10 @@ class TableStore:
         name = normalize_table_name(name)
         if len(set(request.part_ids)) < len(request.part_ids):
             raise InvalidRequestError("part_ids names a part more than once")
+        check_load_key(request.mode, request.key)
+        request = replace(
+            request, complete_through=normalize_complete_through(request.complete_through)
+        )
         uploads = await self._parts.read_uploads(request.part_ids)
         for upload in uploads:
             if upload.table not in (None, name):
@@ -133,23 +164,29 @@ class TableStore:
                     f"{upload.table!r}, not {name!r}"
                 )
         checksums = [upload.part.blob.checksum for upload in uploads]
-        details = {
+        details: dict[str, object] = {
             "table": name,
             "mode": request.mode,
             "row_count": sum(upload.part.row_count for upload in uploads),
             "content_digest": compute_digest(checksums),
             "idempotency_key": request.idempotency_key,
         }
+        if request.complete_through:
+            details["complete_through"] = request.complete_through.isoformat()
+        load = Load(
+            self._environment, self._catalog, self._parts, self._retention, name, request, uploads
+        )
+        if request.mode == "upsert":
+            details["key"] = sorted({column.lower() for column in request.key})
+            # The parts are written before the change takes its turn, so that appends continue.
+            # Only `create_successor` refuses: this request may repeat one that has committed.
+            with suppress(ConsentryError):
+                await load.prepare_base(await self._catalog.read_current())
 
         async def create_successor(current: CatalogVersion) -> CatalogVersion:
-            if request.mode == "replace":
-                await check_expected_snapshot(
-                    self._catalog, current, name, request.expected_snapshot_id
-                )
-            await self._retention.check_uploads(current, uploads)
             if len(current.snapshot_ids.keys() | {name}) > TABLE_COUNT_MAX:
                 raise InvalidRequestError(f"a member has at most {TABLE_COUNT_MAX} tables")
-            snapshot_id = await self._create_snapshot(user, current, name, request.mode, uploads)
+            snapshot_id = await load.write_snapshot(current, user.name)
             return replace(
                 current,
                 snapshot_ids={**current.snapshot_ids, name: snapshot_id},
@@ -206,53 +243,23 @@ class TableStore:
     async def apply_retention(self) -> None:
         await self._retention.delete_expired_parts()
 
-    async def _create_snapshot(
-        self,
-        user: User,
-        current: CatalogVersion,
-        name: str,
-        mode: LoadMode,
-        uploads: Sequence[Upload],
-    ) -> str:
-        """Store the table's manifest for the successor of `current`, and return its id."""
-        snapshot_id, previous_id = self._environment.create_id(), current.snapshot_ids.get(name)
-        base = None
-        if mode == "append" and previous_id is not None:
-            base = await self._catalog.read_snapshot(previous_id)
-        columns = base.table.columns if base else uploads[0].columns
-        for upload in uploads:
-            columns = unite_columns(name, columns, upload.columns)
-        parts = [upload.part for upload in uploads if upload.part.row_count]
-        load = LoadSpan(snapshot_id, sum(part.row_count for part in parts))
-        parts = [*base.parts, *parts] if base else parts
-        if (start_index := find_merge_start(parts)) is not None:
-            with suppress(PartTooWideError):  # A merge is optional.
-                merged = await self._parts.merge(parts[start_index:], columns, name, current.number)
-                # DuckDB writes a few types differently from how it reads them. These stay apart.
-                if _get_types(merged.columns) == _get_types(columns):
-                    parts[start_index:] = [merged.part]
-        table = TableInfo(
-            name,
-            columns,
-            snapshot_id=snapshot_id,
-            row_count=sum(part.row_count for part in parts),
-            byte_count=sum(part.blob.byte_count for part in parts),
-            loaded_at=self._environment.get_time(),
-            loaded_by=user.name,
-        )
-        if base is None:
-            snapshot = Snapshot(
-                table, tuple(parts), (load,), current.number + 1, replaced_snapshot_id=previous_id
-            )
-        else:
-            loads = (*base.loads, load)[-LOAD_HISTORY_LENGTH_MAX:]
-            snapshot = Snapshot(table, tuple(parts), loads, base.removal_version, base.is_edited)
-            inferred_names = (item.name for item in columns if item not in base.table.columns)
-            snapshot = replace(snapshot, inferred_columns=(*base.inferred_columns, *inferred_names))
-        snapshot = replace(snapshot, barrier_version=current.barrier_versions.get(name, 0))
-        await self._catalog.write_snapshot(snapshot)
-        return snapshot_id
+    def _handle_version(self, record: Record) -> None:
+        """The nodes take turns, so that fast appends need not wait for the hourly pass."""
+        index, remainder = divmod(get_sequence_number(record.key), _VERSIONS_PER_RETIREMENT)
+        environment = self._environment
+        if not remainder:
+            nodes = environment.roster.get_member(environment.member).node_ids
+            if nodes[index % len(nodes)] == environment.node:
+                self._is_retirement_due.set()
 
-
-def _get_types(columns: Sequence[Column]) -> dict[str, str]:
-    return {column.name.lower(): column.type for column in columns}
+    async def _retire_periodically(self) -> NoReturn:
+        # The intervals differ, so that the nodes rarely repeat each other's work.
+        interval_seconds = RETIREMENT_INTERVAL_SECONDS * (1 + self._environment.node.index / 7)
+        while True:
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._is_retirement_due.wait(), interval_seconds)
+            self._is_retirement_due.clear()
+            try:
+                await self._retirement.delete_merged_parts()
+            except ConsentryError as error:
+                _logger.warning("the deletion of merged parts is postponed: %s", error)

@@ -9,12 +9,11 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NoReturn
 
-from consentry.ledger.interface import Ledger, Record
+from consentry.ledger.interface import CATALOG_PREFIX, Ledger, Record
 from consentry.model.encoding import encode
 from consentry.runtime.environment import Environment
 from consentry.runtime.tasks import retry_while_unavailable
 from consentry.tables.records import (
-    CATALOG_PREFIX,
     TICK_PREFIX,
     CatalogVersion,
     Tick,

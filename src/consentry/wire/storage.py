@@ -1,5 +1,7 @@
 """References to stored data: blobs, table snapshots and the catalog."""
 
+from datetime import datetime
+
 from msgspec import Struct
 
 from consentry.ir.plan import Column
@@ -27,6 +29,7 @@ class TableInfo(Struct, frozen=True):
     byte_count: int  # Size of the Parquet parts
     loaded_at: float
     loaded_by: str
+    complete_through: datetime | None = None  # The owner declares that no earlier row is missing.
 
 
 class PublishedTable(Struct, frozen=True, omit_defaults=True):

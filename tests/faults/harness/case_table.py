@@ -1,14 +1,17 @@
 """Changes one bank's table `cases` in every way, and records the contents that it must have."""
 
 import itertools
+from contextlib import suppress
 from functools import partial
 
 import pyarrow
 
+from consentry import InvalidRequestError
 from tests.faults.checker.dataset import CASE_BATCH_ROW_COUNT, create_rows
 from tests.faults.harness.users import is_determinate, repeat_call
 
 _TABLE = "cases"
+_KEY = ["batch", "case_id"]
 _BATCHES_PER_LOAD = 3  # A deletion of one batch then rewrites a part
 
 
@@ -37,6 +40,9 @@ class CaseTable:
             partial(self._load_and_undo, "append", wait_between_changes),
             partial(self._load_and_undo, "replace", wait_between_changes),
             partial(self._delete_batch, generator, purge=False),
+            partial(self._load_batches, "upsert"),
+            partial(self._load_and_undo, "upsert", wait_between_changes),
+            self._upsert_duplicates,
         ]
         generator.shuffle(changes)
         for change in [*changes, partial(self._delete_batch, generator, purge=True)]:
@@ -49,16 +55,31 @@ class CaseTable:
     def _load_batches(self, mode):
         batches = list(itertools.islice(self._batch_numbers, _BATCHES_PER_LOAD))
         self._loaded_batches.update(batches)
-        rows = pyarrow.concat_tables(
+        options = {"idempotency_key": f"{self._key_prefix}_{batches[0]}"}
+        if mode == "upsert":  # No reader may find this batch missing or repeated.
+            batches.append(min(self._batches))
+            options["key"] = _KEY
+        rows = self._create_rows(batches)
+        return self._apply_change(
+            mode,
+            {*batches, *(self._batches if mode != "replace" else ())},
+            lambda entry: self._admin.load_table(_TABLE, rows, mode, **options),
+        )
+
+    def _create_rows(self, batches):
+        return pyarrow.concat_tables(
             create_rows(_TABLE, self._bank, batch, CASE_BATCH_ROW_COUNT, self._seed)
             for batch in batches
         )
-        key = f"{self._key_prefix}_{batches[0]}"
-        return self._apply_change(
-            mode,
-            {*batches, *(self._batches if mode == "append" else ())},
-            lambda entry: self._admin.load_table(_TABLE, rows, mode, idempotency_key=key),
-        )
+
+    def _upsert_duplicates(self):
+        """The refusal, and the deletion of its parts, must leave the table unchanged."""
+        rows = self._create_rows([min(self._batches)] * 2)
+        with (
+            self._recorder.record_call("table_call", bank=self._bank, kind="upsert"),
+            suppress(InvalidRequestError),
+        ):
+            self._admin.load_table(_TABLE, rows, "upsert", key=_KEY)
 
     def _load_and_undo(self, mode, wait_between_changes):
         earlier_batches = self._batches

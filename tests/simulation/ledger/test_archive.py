@@ -89,7 +89,8 @@ async def append_preceding_version(seed):
         await machines[1].ledger.append([history.records[key]])
         await asyncio.sleep(5)
         for machine in machines[1:]:  # Its next pass meets the row before it is archived again.
-            machine.ledger.archiver._has_new_manifest.set()
+            machine.ledger.archiver._needs_pruning = True
+            machine.ledger.archiver._is_check_due.set()
         await asyncio.sleep(SETTLING_SECONDS)
         for machine in machines:
             actual = machine.ledger.get_local(key)

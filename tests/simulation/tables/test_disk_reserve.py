@@ -1,11 +1,19 @@
-"""No copy of a large result takes the disk space that is reserved for the ledger."""
+"""No large result or upload takes the disk space that is reserved for the ledger."""
 
 import asyncio
 import shutil
+from contextlib import suppress
 
 import pytest
 
-from consentry.model.errors import DiskWriteError, UnavailableError
+from consentry.contracts.table_rules import LoadRequest
+from consentry.model.errors import (
+    ConflictError,
+    DiskWriteError,
+    InsufficientStorageError,
+    UnavailableError,
+)
+from tests.support.simulator.table_cluster import ADMIN, iter_chunks
 
 DATA = bytes(3 << 20)
 
@@ -56,3 +64,38 @@ def test_one_full_node_and_one_that_is_down_are_no_lack_of_space(simulate, full_
         assert not isinstance(caught.value, DiskWriteError)
 
     simulate(run_scenario, node_count=3)
+
+
+def test_upload_is_refused_if_a_node_that_answers_has_no_space(simulate, full_directories):
+    async def run_scenario(machines):
+        full_directories.add(machines[2].directory)
+        for machine in machines:
+            with pytest.raises(InsufficientStorageError):
+                await machine.tables.upload_part(ADMIN, iter_chunks(DATA), byte_count=len(DATA))
+            assert machine.list_files() == []
+        machines[2].crash()
+        await machines[0].blobs.check_space(len(DATA))
+
+    simulate(run_scenario, node_count=3)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_discard_deletes_no_part_that_a_load_has_used(simulate, seed):
+    async def run_scenario(machines):
+        first, second, _ = machines
+        part_ids = [await first.upload({"id": [value]}, "transfers") for value in range(3)]
+        replaced = await first.tables.load_table(ADMIN, "transfers", LoadRequest((part_ids[0],)))
+        await first.load({"id": [9]}, "replace")
+        discard = asyncio.create_task(second.tables.discard_unused_parts(ADMIN, part_ids))
+        await asyncio.sleep(seed * 0.002)
+        expected = [9]
+        with suppress(ConflictError):
+            await first.tables.load_table(ADMIN, "transfers", LoadRequest((part_ids[1],)))
+            expected.append(1)
+        await discard
+        await asyncio.sleep(10)
+        assert all(part_ids[2] not in machine.list_files() for machine in machines)
+        assert await first.read_values(replaced.snapshot_id) == [0]
+        assert await first.read_values() == expected
+
+    simulate(run_scenario, node_count=3, seed=seed)

@@ -17,7 +17,7 @@ from consentry.model.part_files import PartTooWideError
 from consentry.node.authentication import TokenStore
 from consentry.node.roster_store import RosterStore
 from consentry.tables import mutation_tasks as upkeep_tasks
-from consentry.tables import parquet_tasks, store
+from consentry.tables import parquet_tasks
 from consentry.tables.records import Snapshot
 from consentry.wire.records import AUDIT_TOPIC, EventRecord, RosterVersion
 from tests.simulation.tables.test_upkeep import delete_rows
@@ -172,7 +172,7 @@ def test_key_is_shared_by_admins_and_independent_of_the_encoding(simulate, is_le
 def test_key_beyond_the_load_history_is_refused_only_once_its_own_rows_are_gone(
     simulate, monkeypatch
 ):
-    monkeypatch.setattr(store, "LOAD_HISTORY_LENGTH_MAX", 3)
+    monkeypatch.setattr("consentry.tables.loads.LOAD_HISTORY_LENGTH_MAX", 3)
 
     async def run_scenario(machines):
         [machine] = machines
@@ -193,7 +193,7 @@ def test_key_is_refused_after_a_replacement_whose_manifest_has_no_history(simula
         [machine] = machines
         catalog = machine.tables._catalog
         write_snapshot = catalog.write_snapshot
-        catalog.write_snapshot = lambda item: write_snapshot(Snapshot(item.table, item.parts))
+        catalog.write_snapshot = lambda item, _: write_snapshot(Snapshot(item.table, item.parts))
         await machine.load({"id": [1]}, idempotency_key="first")
         replacement = await machine.load({"id": [2, 3]}, "replace", idempotency_key="second")
         with pytest.raises(ConflictError, match="was replaced"):

@@ -12,7 +12,6 @@ from consentry.contracts.table_rules import DeletionRequest, LoadRequest
 from consentry.ledger import replicated
 from consentry.model.errors import ConflictError, StaleRequestError
 from consentry.node import purge_completion
-from consentry.tables import store
 from consentry.tables.replica import CHUNK_BYTES, ReadBlobChunk, StoreBlob
 from tests.simulation.tables.test_upkeep import delete_rows
 from tests.support.simulator.table_cluster import ADMIN
@@ -124,7 +123,7 @@ def test_node_that_cannot_write_its_ledger_deletes_purged_parts(simulate):
 
 
 def test_size_of_a_purge_record_is_independent_of_the_history(simulate, monkeypatch):
-    monkeypatch.setattr(store, "LOAD_HISTORY_LENGTH_MAX", 3)
+    monkeypatch.setattr("consentry.tables.loads.LOAD_HISTORY_LENGTH_MAX", 3)
 
     async def run_scenario(machines):
         for _ in range(60):

@@ -79,10 +79,10 @@ def test_load_that_pauses_after_its_checks_is_retained_from_its_commit(simulate)
         await advance_time(machines, 1)
         catalog, write_snapshot = machine.tables._catalog, machine.tables._catalog.write_snapshot
 
-        async def write_after_pause(snapshot):
+        async def write_after_pause(snapshot, base):
             catalog.write_snapshot = write_snapshot
             await advance_time(machines, 10)
-            await write_snapshot(snapshot)
+            await write_snapshot(snapshot, base)
 
         catalog.write_snapshot = write_after_pause
         delayed = await machine.tables.load_table(ADMIN, NAME, request)

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 from consentry.contracts.table_rules import ColumnRequest, DeletionRequest, LoadRequest
 from consentry.model.errors import ConflictError, InvalidRequestError, NotFoundError, RefusedError
 from consentry.tables import mutation_tasks as upkeep_tasks
-from consentry.tables import store
 from tests.simulation.tables.test_store import list_events
 from tests.support.simulator.table_cluster import ADMIN, advance_time
 
@@ -31,7 +30,7 @@ async def list_part_ids(machine, table):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_random_changes_match_a_model_despite_merged_parts(simulate, monkeypatch, seed):
-    monkeypatch.setattr(store, "LOAD_HISTORY_LENGTH_MAX", 12)
+    monkeypatch.setattr("consentry.tables.loads.LOAD_HISTORY_LENGTH_MAX", 12)
     generator = random.Random(seed)
 
     async def run_scenario(machines):

@@ -6,6 +6,7 @@ import threading
 from collections import deque
 from collections.abc import Awaitable, Callable, Generator, Mapping, Sequence
 from contextlib import suppress
+from datetime import datetime
 from secrets import token_hex
 from typing import TYPE_CHECKING, TypeVar
 
@@ -26,11 +27,20 @@ from consentry.contracts.table_rules import (
     LoadInfo,
     LoadMode,
     LoadRequest,
+    PartDeletionRequest,
     TableChange,
     UploadedPart,
+    check_load_key,
+    normalize_complete_through,
     normalize_table_name,
 )
-from consentry.model.errors import InvalidRequestError, NotFoundError, StaleRequestError
+from consentry.model.errors import (
+    ConsentryError,
+    InsufficientStorageError,
+    InvalidRequestError,
+    NotFoundError,
+    StaleRequestError,
+)
 from consentry.wire.api import REQUEST_ID_HEADER
 from consentry.wire.storage import TableInfo
 
@@ -63,6 +73,8 @@ class TableMethods(ClientBase):
         data: object,
         mode: LoadMode = "append",
         *,
+        key: Sequence[str] | None = None,
+        complete_through: datetime | str | None = None,
         schema: Mapping[str, str] | None = None,
         rename: Mapping[str, str] | None = None,
         columns: Sequence[str] = (),
@@ -82,13 +94,16 @@ class TableMethods(ClientBase):
         that cannot be converted exactly fails the load. Repeating a load with the same
         `idempotency_key` has no further effect, and is a `ConflictError` once its rows have been
         removed. `on_progress` is called from other threads.
+
+        An upsert replaces the rows whose `key` columns equal those of a new row, and adds the other
+        new rows. `complete_through` declares that the table then has all its rows before that time.
         """
         name = normalize_table_name(name)
-        if mode not in ("append", "replace"):
-            raise InvalidRequestError(f"{mode=} is neither 'append' nor 'replace'")
+        check_load_key(mode, key_names := [key] if isinstance(key, str) else key or ())
+        declared_time = normalize_complete_through(complete_through)
         if not isinstance(schema or {}, Mapping):
             raise InvalidRequestError("schema must map column names to DuckDB types")
-        table = await self._find_table(name) if mode == "append" else None
+        table = await self._find_table(name) if mode != "replace" else None
         mapping = ColumnMapping(rename or {}, columns, schema or {}, time_zone, derive or {})
         has_ended = threading.Event()
 
@@ -110,12 +125,23 @@ class TableMethods(ClientBase):
         path = f"/v1/tables/{name}/loads"
 
         async def commit_load(snapshot_id: str | None) -> TableInfo:
-            request = LoadRequest(part_ids, mode, idempotency_key or None, snapshot_id)
+            request = LoadRequest(
+                part_ids,
+                mode,
+                idempotency_key or None,
+                snapshot_id,
+                tuple(key_names),
+                declared_time,
+            )
             return await self._session.request("POST", path, TableInfo, body=request)
 
         if mode == "append":
             return await commit_load(None)
-        return await self._change_table(name, commit_load, may_be_unlisted=True)
+        try:
+            return await self._change_table(name, commit_load, may_be_unlisted=True)
+        except InvalidRequestError:
+            await self._discard_parts(part_ids)
+            raise
 
     async def list_loads(self, name: str) -> list[LoadInfo]:
         """Return the table's recent loads that have not been undone, newest first."""
@@ -245,6 +271,11 @@ class TableMethods(ClientBase):
                     report_progress(LoadProgress("uploading", row_count, source_row_count))
                 if part is None:
                     break
+        except InsufficientStorageError:
+            outcomes = await asyncio.gather(*uploads, return_exceptions=True)
+            part_ids += [item.part_id for item in outcomes if isinstance(item, UploadedPart)]
+            await self._discard_parts(part_ids)
+            raise
         finally:
             start_thread(close_parts)  # Removes the temporary files after a pending `read_part`
             for upload in uploads:
@@ -256,6 +287,14 @@ class TableMethods(ClientBase):
                 f"{row_count}. Nothing was loaded"
             )
         return tuple(part_ids)
+
+    async def _discard_parts(self, part_ids: Sequence[str]) -> None:
+        if part_ids:
+            with suppress(ConsentryError):  # Retention then deletes them.
+                body = PartDeletionRequest(tuple(part_ids))
+                await self._session.request(
+                    "POST", "/v1/table-parts/deletions", type(None), body=body
+                )
 
     async def _upload_part(self, name: str, data: bytes) -> UploadedPart:
         for _ in range(STALE_RETRY_COUNT_MAX):

@@ -8,6 +8,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from functools import partial
 
@@ -15,31 +16,49 @@ from consentry.ledger.archive.format import (
     MANIFEST_PREFIX,
     DataFile,
     Manifest,
+    combine_indexes,
     compute_index_items,
     encode_data_file,
     encode_index,
 )
 from consentry.ledger.archive.reader import ArchiveFileError
 from consentry.ledger.archive.replication import SCRUB_INTERVAL_SECONDS, ArchiveReplication
-from consentry.ledger.archive.rule import AGE_SECONDS_MIN, has_archived_kind, is_archivable
-from consentry.ledger.interface import Record, get_precedence
+from consentry.ledger.archive.rule import (
+    AGE_SECONDS_MIN,
+    has_archived_kind,
+    is_archivable,
+    is_table_history,
+)
+from consentry.ledger.interface import (
+    CATALOG_PREFIX,
+    CATALOG_TOPIC,
+    CLOSED_PREFIX,
+    Record,
+    get_precedence,
+)
 from consentry.ledger.messages import ListTopic
 from consentry.ledger.storage.index import Entry
 from consentry.ledger.storage.store import Store
+from consentry.model.encoding import decode
 from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.runtime.environment import Environment
 from consentry.runtime.tasks import TaskSet
-from consentry.wire.records import CONTRACT_TOPIC
+from consentry.wire.records import CONTRACT_TOPIC, get_sequence_key, get_sequence_number
 
 CHECK_INTERVAL_SECONDS = 3600.0
 # Each lookup of an absent key searches every segment's index, so segments should be few.
 SEGMENT_PERIOD_SECONDS = 7 * 86400.0
 SEGMENT_FILE_COUNT_MAX = 512
 FILE_BYTES = 1 << 20  # Before compression. A lookup decodes a whole file.
+# Table history moves once it has this many catalog versions before those that are kept.
+SEGMENT_VERSION_COUNT = 1000
+KEPT_VERSION_COUNT = 250
+COMBINED_FILE_COUNTS = (48, 512)  # Its small segments are combined into these sizes, in turn.
 
 _RECORD_OVERHEAD_BYTES = 150
 _PAGE_SIZE = 128  # A page occupies the event loop for a few milliseconds.
 _PAUSE_SECONDS = 0.002
+_REORDERED_ROW_COUNT = 2000  # Replicas store records in different orders.
 _OPEN_RETRY_SECONDS = 2.0
 
 _logger = logging.getLogger(__name__)
@@ -58,7 +77,8 @@ class Archiver:
         self._replication = replication
         self._append = append
         self._tasks = TaskSet()
-        self._has_new_manifest = asyncio.Event()
+        self._is_check_due = asyncio.Event()
+        self._needs_pruning = False
         store.listeners.append(self._handle_record)
 
     async def prepare_replica(self) -> None:
@@ -89,79 +109,131 @@ class Archiver:
 
     def _handle_record(self, record: Record, is_new_key: bool) -> None:
         if record.key.startswith(MANIFEST_PREFIX):
-            self._has_new_manifest.set()
+            manifest = decode(record.value, Manifest)
+            self._needs_pruning |= not (manifest.last_catalog_key or manifest.replaced_keys)
+            self._is_check_due.set()
+        elif (
+            record.topic == CATALOG_TOPIC
+            and not get_sequence_number(record.key) % KEPT_VERSION_COUNT
+        ):
+            self._is_check_due.set()
 
     async def _run(self) -> None:
-        needs_pruning = False
         while True:
-            needs_pruning |= self._has_new_manifest.is_set()
-            self._has_new_manifest.clear()
+            self._is_check_due.clear()
             try:
-                if needs_pruning or self._is_oldest_contract_archived():
-                    await self._replication.run_with_repair(self._prune_rows)
-                    needs_pruning = False
-                if self._environment.node.index == 0 and self._is_segment_due():
-                    await self._write_segments()
+                await self._check_topic(CONTRACT_TOPIC)
+                await self._check_topic(CATALOG_TOPIC)
             except ConsentryError as error:
                 _logger.warning("archiving is postponed: %s", error)
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(CHECK_INTERVAL_SECONDS):
-                    await self._has_new_manifest.wait()
+                    await self._is_check_due.wait()
 
-    def _find_oldest_contract(self) -> list[Entry]:
+    async def _check_topic(self, topic: str) -> None:
+        """The oldest contract starts a pass over all rows, and the oldest catalog version one over
+        the table history since."""
+        needs_pruning = self._needs_pruning and topic == CONTRACT_TOPIC
+        if needs_pruning or self._is_oldest_archived(topic):
+            self._needs_pruning &= not needs_pruning
+            try:
+                await self._replication.run_with_repair(partial(self._prune_rows, topic))
+            except ConsentryError:
+                self._needs_pruning |= needs_pruning
+                raise
+        if self._environment.node.index == 0 and self._is_segment_due(topic):
+            await self._write_segments(topic)
+            for file_count in COMBINED_FILE_COUNTS if topic == CATALOG_TOPIC else ():
+                await self._combine_segments(file_count)
+
+    def _find_oldest(self, topic: str) -> list[Entry]:
         """Return at most one entry. It spares a ledger without old rows the scan."""
-        query = ListTopic({}, CONTRACT_TOPIC, None, "", None, 1, False)
+        query = ListTopic({}, topic, None, "", None, 1, False)
         return self._store.index.find_topic_rows(query)
 
-    def _is_oldest_contract_archived(self) -> bool:
-        return any(map(self._is_archived, self._find_oldest_contract()))
+    def _is_oldest_archived(self, topic: str) -> bool:
+        return any(map(self._is_archived, self._find_oldest(topic)))
 
-    def _is_segment_due(self) -> bool:
-        due_time = self._environment.get_time() - AGE_SECONDS_MIN - SEGMENT_PERIOD_SECONDS
-        is_old = any(entry.time < due_time for entry in self._find_oldest_contract())
-        return is_old and not self._is_oldest_contract_archived()
+    def _get_last_version_number(self) -> int:
+        entries = self._store.index.find_last_entries([CATALOG_PREFIX])
+        return get_sequence_number(entries[0].key) if entries else 0
 
-    async def _iter_rows(self, includes_oldest_contract: bool) -> AsyncIterator[Entry]:
-        """Yield the rows of the archived kinds in log order, but the oldest contract last.
+    def _is_segment_due(self, topic: str) -> bool:
+        oldest_entries = self._find_oldest(topic)
+        if topic == CATALOG_TOPIC:
+            due_number = (
+                self._get_last_version_number() - SEGMENT_VERSION_COUNT - KEPT_VERSION_COUNT
+            )
+            is_old = any(get_sequence_number(entry.key) <= due_number for entry in oldest_entries)
+        else:
+            due_time = self._environment.get_time() - AGE_SECONDS_MIN - SEGMENT_PERIOD_SECONDS
+            is_old = any(entry.time < due_time for entry in oldest_entries)
+        return is_old and not self._is_oldest_archived(topic)
+
+    async def _iter_rows(
+        self, topic: str, end_sequence: int, includes_oldest: bool
+    ) -> AsyncIterator[Entry]:
+        """Yield the rows of the archived kinds in log order, but the oldest of `topic` last.
 
         That row is what starts a pass, so an interrupted pass starts again.
         """
-        oldest_entries = self._find_oldest_contract()
-        index, commits = self._store.index, self._store.commits
-        sequence, end_sequence = 0, commits.last_sequence
+        oldest_entries, index, start_sequence = self._find_oldest(topic), self._store.index, 0
+        if topic == CATALOG_TOPIC and oldest_entries:
+            start_sequence = max(oldest_entries[0].sequence - _REORDERED_ROW_COUNT, 0)
+        sequence = start_sequence
         while sequence < end_sequence and (entries := index.list_log(sequence, _PAGE_SIZE)):
             sequence = entries[-1].sequence
+            closed_keys = [
+                e.key.removeprefix(CLOSED_PREFIX)
+                for e in entries
+                if start_sequence and e.key.startswith(CLOSED_PREFIX)
+            ]
+            # These were still open during an earlier pass.
+            entries += [
+                e
+                for e in index.find_entries(closed_keys)
+                if e.sequence <= start_sequence and index.is_row(e)
+            ]
             for entry in entries:
                 if has_archived_kind(entry.key) and entry not in oldest_entries:
                     yield entry
             await asyncio.sleep(_PAUSE_SECONDS)
-        for entry in oldest_entries if includes_oldest_contract else ():
+        for entry in oldest_entries if includes_oldest else ():
             yield entry
 
-    async def _write_segments(self) -> None:
-        now = self._environment.get_time()
+    async def _write_segments(self, topic: str = CONTRACT_TOPIC) -> None:
         files: list[DataFile] = []
         index_items: list[int] = []
-        async for records in self._iter_file_contents(now):
+        last_key = ""
+        async for records in self._iter_file_contents(topic):
             digest = await self._replication.distribute_file(encode_data_file(records))
             index_items += compute_index_items(records, len(files))
             times = [record.time for record in records]
             files.append(DataFile(digest, min(times), max(times)))
+            last_key = max(
+                [last_key, *(r.key for r in records if r.key.startswith(CATALOG_PREFIX))]
+            )
             if len(files) == SEGMENT_FILE_COUNT_MAX:
-                await self._publish_segment(files, index_items)
+                await self._publish_segment(files, index_items, last_key)
                 files, index_items = [], []
         if files:
-            await self._publish_segment(files, index_items)
+            await self._publish_segment(files, index_items, last_key)
         _logger.info("finished archiving")
 
-    async def _iter_file_contents(self, now: float) -> AsyncIterator[list[Record]]:
+    async def _iter_file_contents(self, topic: str) -> AsyncIterator[list[Record]]:
         records: dict[str, Record] = {}
-        byte_count = 0
-        get_record = self._store.get_record
-        async for entry in self._iter_rows(includes_oldest_contract=True):
-            if entry.time >= now - AGE_SECONDS_MIN or self._is_archived(entry):
+        byte_count, now = 0, self._environment.get_time()
+        get_record, end_sequence = self._store.get_record, self._store.commits.last_sequence
+        cutoff_time, is_selected = now - AGE_SECONDS_MIN, partial(is_archivable, now=now)
+        if topic == CATALOG_TOPIC:
+            cutoff_time, is_selected = math.inf, partial(is_table_history)
+            number = self._get_last_version_number() - KEPT_VERSION_COUNT
+            for entry in self._store.index.find_entries([get_sequence_key(CATALOG_PREFIX, number)]):
+                end_sequence = entry.sequence
+        async for entry in self._iter_rows(topic, end_sequence, includes_oldest=True):
+            if entry.time >= cutoff_time or self._is_archived(entry):
                 continue
-            if (record := get_record(entry.key)) and is_archivable(record, now, get_record):
+            if (record := get_record(entry.key)) and is_selected(record, get_record=get_record):
                 records[record.key] = record
                 byte_count += len(record.value) + _RECORD_OVERHEAD_BYTES
             if byte_count >= FILE_BYTES:
@@ -170,9 +242,32 @@ class Archiver:
         if records:
             yield list(records.values())
 
-    async def _publish_segment(self, files: list[DataFile], index_items: list[int]) -> None:
+    async def _combine_segments(self, file_count: int) -> None:
+        """Give one index to the smaller segments of table history, once they have `file_count`."""
+        archive = self._store.archive
+        segments = {
+            key: item
+            for key, item in archive.manifests.items()
+            if item.last_catalog_key and len(item.files) < file_count
+        }
+        files = [file for item in segments.values() for file in item.files]
+        if len(files) >= file_count:
+            items = combine_indexes(
+                (archive.load_index(item.index_digest), len(item.files))
+                for item in segments.values()
+            )
+            last_key = max(item.last_catalog_key for item in segments.values())
+            await self._publish_segment(files, items, last_key, tuple(segments))
+
+    async def _publish_segment(
+        self,
+        files: list[DataFile],
+        index_items: list[int],
+        last_catalog_key: str,
+        replaced_keys: tuple[str, ...] = (),
+    ) -> None:
         index_digest = await self._replication.distribute_file(encode_index(index_items))
-        manifest = Manifest(index_digest, tuple(files))
+        manifest = Manifest(index_digest, tuple(files), last_catalog_key, replaced_keys)
         await self._append([manifest.create_record(self._environment.get_time())])
         _logger.info("archived a segment", extra={"file_count": len(files)})
 
@@ -202,12 +297,14 @@ class Archiver:
             if count % _PAGE_SIZE == 0:
                 await asyncio.sleep(0)
 
-    async def _prune_rows(self) -> None:
+    async def _prune_rows(self, topic: str) -> None:
         store = self._store
         # A row may be a later version of an archived record, so its time sets no bound.
         await self._discard_superseded_state()
         row_count, segment_count = 0, len(store.archive.manifests)
-        async for entry in self._iter_rows(self._is_oldest_contract_archived()):
+        async for entry in self._iter_rows(
+            topic, store.commits.last_sequence, self._is_oldest_archived(topic)
+        ):
             if self._is_archived(entry):
                 store.prune_row(entry)
                 if (row_count := row_count + 1) % _PAGE_SIZE == 0:

@@ -39,9 +39,11 @@ class DataFile(Struct, frozen=True, array_like=True, gc=False):
     end_time: float  # Inclusive
 
 
-class Manifest(Struct, frozen=True):
+class Manifest(Struct, frozen=True, omit_defaults=True):
     index_digest: str
     files: tuple[DataFile, ...]
+    last_catalog_key: str = ""  # Every table read needs it, so finding it must load no file.
+    replaced_keys: tuple[str, ...] = ()  # Of the manifests whose files this one lists together
 
     def list_digests(self) -> list[str]:
         return [*(file.digest for file in self.files), self.index_digest]
@@ -102,6 +104,15 @@ def compute_term_hash(term: str) -> int:
 
 def encode_index(items: Iterable[int]) -> bytes:
     return _HEADER + array("Q", sorted(items)).tobytes()
+
+
+def combine_indexes(indexes: Iterable[tuple[Sequence[int], int]]) -> list[int]:
+    """Return the items for the concatenated files of (index, file count) pairs."""
+    items, offset = [], 0
+    for index, file_count in indexes:
+        items += [item + offset for item in index]
+        offset += file_count
+    return items
 
 
 def decode_index(data: bytes) -> Sequence[int]:

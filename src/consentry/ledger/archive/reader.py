@@ -20,7 +20,7 @@ from consentry.ledger.archive.format import (
     get_topic_term,
 )
 from consentry.ledger.archive.rule import has_archived_kind
-from consentry.ledger.interface import Record, get_precedence
+from consentry.ledger.interface import CATALOG_PREFIX, Record, get_precedence
 from consentry.ledger.messages import ListTopic
 from consentry.ledger.storage.locators import compute_locator
 from consentry.model.encoding import decode
@@ -45,7 +45,8 @@ class ArchiveReader:
 
     def __init__(self, files: ArchiveFiles) -> None:
         self.files = files
-        self.manifests: dict[str, Manifest] = {}  # By ledger key
+        self.manifests: dict[str, Manifest] = {}  # By ledger key, without the replaced ones
+        self._replaced_keys: set[str] = set()
         self.unreadable_digests: set[str] = set()
         self.needs_repair = asyncio.Event()
         self._indexes: dict[str, Sequence[int]] = {}  # By digest
@@ -53,7 +54,11 @@ class ArchiveReader:
         self._find_files = lru_cache(_CACHED_TERM_COUNT)(self._search_indexes)
 
     def add_manifest(self, record: Record) -> None:
-        self.manifests[record.key] = decode(record.value, Manifest)
+        self.manifests[record.key] = manifest = decode(record.value, Manifest)
+        self._replaced_keys.update(manifest.replaced_keys)
+        for key in self._replaced_keys.intersection((record.key, *manifest.replaced_keys)):
+            if replaced := self.manifests.pop(key, None):
+                self._indexes.pop(replaced.index_digest, None)
         self._find_files.cache_clear()
         self.needs_repair.set()
 
@@ -92,6 +97,8 @@ class ArchiveReader:
     def find_last_key(self, prefix: str) -> str | None:
         if not self.manifests or not has_archived_kind(prefix):
             return None
+        if prefix == CATALOG_PREFIX:
+            return max(item.last_catalog_key for item in self.manifests.values()) or None
         locator = compute_locator(prefix)
         keys = (
             key

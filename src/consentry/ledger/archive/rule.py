@@ -21,6 +21,11 @@ _KINDS = frozenset(
     withdrawn
     """.split()  # noqa: SIM905
 )
+# The records that every table change adds. They move by their number, whatever their age.
+_TABLE_KINDS = frozenset(
+    "catalog snapshot part retired event contention blob request intent".split()  # noqa: SIM905
+)
+_ARCHIVED_KINDS = _KINDS | _TABLE_KINDS
 
 
 def get_kind(key: str) -> str:
@@ -29,7 +34,7 @@ def get_kind(key: str) -> str:
 
 
 def has_archived_kind(key: str) -> bool:
-    return get_kind(key) in _KINDS
+    return get_kind(key) in _ARCHIVED_KINDS
 
 
 def is_repeatable(key: str) -> bool:
@@ -40,9 +45,16 @@ def is_repeatable(key: str) -> bool:
 def is_archivable(record: Record, now: float, get_record: Callable[[str], Record | None]) -> bool:
     """Return whether `record` is old and, if it has a group, was closed equally long ago."""
     cutoff_time = now - AGE_SECONDS_MIN
-    if not has_archived_kind(record.key) or record.time >= cutoff_time:
+    if get_kind(record.key) not in _KINDS or record.time >= cutoff_time:
         return False
     if not record.group:
         return True
     closure = get_record(CLOSED_PREFIX + record.key)
     return closure is not None and closure.time < cutoff_time
+
+
+def is_table_history(record: Record, get_record: Callable[[str], Record | None]) -> bool:
+    """Return whether a table change adds records of this kind, and `record` is not open."""
+    return get_kind(record.key) in _TABLE_KINDS and (
+        record.group == "" or get_record(CLOSED_PREFIX + record.key) is not None
+    )

@@ -229,6 +229,10 @@ class RecordIndex:
         self.cache_entries(keys)
         return list(filter(None, map(self.cached_entries.__getitem__, keys)))
 
+    def is_row(self, entry: Entry) -> bool:
+        """Return False for an entry that is from the archive, which has no sequence of its own."""
+        return not isinstance(entry, _ArchivedEntry)
+
     def find_last_entries(self, prefixes: Iterable[str]) -> list[Entry]:
         """Return the entry with the greatest key under each of those `prefixes` that has one."""
         cached = self._last_entries

@@ -13,6 +13,7 @@ from consentry.contracts.table_rules import (
     DeletionRequest,
     LoadInfo,
     LoadRequest,
+    PartDeletionRequest,
     TableChange,
     UploadedPart,
 )
@@ -40,20 +41,26 @@ async def upload_part(call: Call, table: Name | None = None) -> UploadedPart:
 
     Only `table` can load it. Without `table`, any table can, and until then any purge deletes it.
     """
-    _check_part_size(call.request.content_length or 0)
+    _check_part_size(byte_count := call.request.content_length or PART_BYTES_MAX)
     part = await call.context.tables.upload_part(
-        call.user, _iter_body(call.request), call.outcome, table
+        call.user, _iter_body(call.request), call.outcome, table, byte_count
     )
     if call.request.transport is None:  # The client has continued at another node.
         await call.context.tables.discard_part(part.part_id)
     return part
 
 
+@router.route("POST", "/v1/table-parts/deletions", roles=("admin",))
+async def delete_parts(call: Call, body: PartDeletionRequest) -> None:
+    """Delete the uploaded parts of a failed load. A part that any load has used is kept."""
+    await call.context.tables.discard_unused_parts(call.user, body.part_ids)
+
+
 @router.route("POST", "/v1/tables/{name}/loads", roles=("admin",))
 async def load_table(call: Call, name: str, body: LoadRequest) -> TableInfo:
-    """Atomically append uploaded parts to a table, or replace its contents with them."""
+    """Atomically append or upsert uploaded parts, or replace a table's contents with them."""
     table = await call.context.tables.load_table(call.user, name, body, call.outcome)
-    if body.mode == "replace":
+    if body.mode != "append":
         await call.context.services.witnesses.publish()
     await call.context.services.catalog.announce_change()
     return table

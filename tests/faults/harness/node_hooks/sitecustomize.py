@@ -125,10 +125,13 @@ def _report_events():
 
 def _archive_early(age_seconds):
     from consentry.ledger.archive import archiver, rule
+    from consentry.tables import retirement, store
 
     assert archiver.SEGMENT_PERIOD_SECONDS > archiver.CHECK_INTERVAL_SECONDS > age_seconds
     rule.AGE_SECONDS_MIN = archiver.AGE_SECONDS_MIN = archiver.SEGMENT_PERIOD_SECONDS = age_seconds
     archiver.CHECK_INTERVAL_SECONDS = age_seconds / 2
+    archiver.SEGMENT_VERSION_COUNT, archiver.KEPT_VERSION_COUNT = 8, 4
+    retirement.MERGED_PART_VERSION_COUNT = store._VERSIONS_PER_RETIREMENT = 4
 
 
 if "consentry.devtools.supervisor" in sys.orig_argv:

@@ -24,6 +24,10 @@ const COLUMNS = [
   ["Rows", (table) => formatNumber(table.row_count), "number"],
   ["Size", (table) => formatBytes(table.byte_count), "number"],
   ["Loaded", (table) => [createTime(table.loaded_at), createSubtext(`by ${table.loaded_by}`)]],
+  [
+    "Complete through",
+    ({ complete_through }) => (complete_through ? createTime(Date.parse(complete_through) / 1000) : ""),
+  ],
 ];
 const REVOKE_COLUMN = ["Action", (table) => createRevokeLink("table", table.name, "Revoke…")];
 

@@ -1,0 +1,158 @@
+"""Computes the snapshot that an append, an upsert or a replacement creates."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+from datetime import datetime
+
+from msgspec.structs import replace
+
+from consentry.contracts.table_rules import LoadRequest, unite_columns
+from consentry.ir.plan import Column
+from consentry.model.errors import ConflictError, InvalidRequestError
+from consentry.model.part_files import PartTooWideError
+from consentry.runtime.environment import Environment
+from consentry.tables.catalog import VersionedCatalog
+from consentry.tables.layout import find_merge_start
+from consentry.tables.parts import PartStore
+from consentry.tables.records import Append, CatalogVersion, LoadSpan, Snapshot, Upload
+from consentry.tables.removal import RowRemover
+from consentry.tables.retention import PartRetention
+from consentry.tables.staleness import check_expected_snapshot
+from consentry.wire.storage import TableInfo
+
+LOAD_HISTORY_LENGTH_MAX = 500  # Every snapshot lists this many recent loads
+
+
+class Load:
+    """One request. If another change wins its version, the parts that it has written are reused."""
+
+    def __init__(
+        self,
+        environment: Environment,
+        catalog: VersionedCatalog,
+        parts: PartStore,
+        retention: PartRetention,
+        name: str,
+        request: LoadRequest,
+        uploads: Sequence[Upload],
+    ) -> None:
+        self._environment = environment
+        self._catalog = catalog
+        self._parts = parts
+        self._retention = retention
+        self._name = name
+        self._request = request
+        self._uploads = uploads
+        self._new_parts = [upload.part for upload in uploads if upload.part.row_count]
+        self._remover = RowRemover(parts)
+        self._has_checked_keys = False
+
+    async def prepare_base(self, current: CatalogVersion) -> Snapshot | None:
+        """Check the request, and return what it keeps of the table, before its own rows."""
+        request, name = self._request, self._name
+        previous = await self._read_previous(current)
+        base = None if request.mode == "replace" else previous
+        expected_id = None if request.mode == "append" else request.expected_snapshot_id
+        await check_expected_snapshot(self._catalog, current, name, expected_id, base)
+        await self._retention.check_uploads(current, self._uploads)
+        self._get_complete_through(previous)
+        if request.mode != "upsert":
+            return base
+        columns = self._unite_columns(base)
+        key = _resolve_key(name, columns, request.key)
+        if self._new_parts and not self._has_checked_keys:
+            task = "tables.upsert_tasks:check_keys"
+            await self._parts.scan(task, self._new_parts, (columns, key), type(None))
+            self._has_checked_keys = True
+        if base is None or not self._new_parts:
+            return base
+        self._remover.set_version(current)
+        removal = await self._remover.remove_keys(base, columns, key, self._new_parts)
+        await self._retention.check_uploads(current, removal.uploads)
+        base = replace(base, parts=removal.parts, loads=removal.loads)
+        await check_expected_snapshot(self._catalog, current, name, expected_id, base)
+        return base
+
+    async def write_snapshot(self, current: CatalogVersion, user_name: str) -> str:
+        """Store the table's manifest for the successor of `current`, and return its id."""
+        base, previous = await self.prepare_base(current), await self._read_previous(current)
+        snapshot_id, columns = self._environment.create_id(), self._unite_columns(base)
+        parts = [*(base.parts if base else ()), *self._new_parts]
+        kept_count = len(parts) - len(self._new_parts)
+        if (start := find_merge_start(parts)) is not None:
+            with suppress(PartTooWideError):  # A merge is optional.
+                merged = await self._parts.merge(parts[start:], columns, self._name, current.number)
+                # DuckDB writes a few types differently from how it reads them. These stay apart.
+                if _get_types(merged.columns) == _get_types(columns):
+                    parts[start:], kept_count = [merged.part], min(start, kept_count)
+        table = TableInfo(
+            self._name,
+            columns,
+            snapshot_id=snapshot_id,
+            row_count=sum(part.row_count for part in parts),
+            byte_count=sum(part.blob.byte_count for part in parts),
+            loaded_at=self._environment.get_time(),
+            loaded_by=user_name,
+            complete_through=self._get_complete_through(previous),
+        )
+        is_upsert = base is not None and self._request.mode == "upsert"
+        load = LoadSpan(snapshot_id, sum(part.row_count for part in self._new_parts), is_upsert)
+        snapshot = Snapshot(
+            table,
+            tuple(parts),
+            (*(base.loads if base else ()), load)[-LOAD_HISTORY_LENGTH_MAX:],
+            removal_version=current.number + 1,
+            barrier_version=current.barrier_versions.get(self._name, 0),
+            replaced_snapshot_id=current.snapshot_ids.get(self._name),
+        )
+        if base is not None:
+            base_id = base.table.snapshot_id
+            inferred_names = (item.name for item in columns if item not in base.table.columns)
+            snapshot = replace(
+                snapshot,
+                inferred_columns=(*base.inferred_columns, *inferred_names),
+                edit_id=base.edit_id or base_id,
+            )
+            if not is_upsert:
+                snapshot = replace(
+                    snapshot,
+                    removal_version=base.removal_version,
+                    is_edited=base.is_edited,
+                    replaced_snapshot_id=None,
+                    append=Append(base_id, load, kept_count, tuple(parts[kept_count:])),
+                    prefix_id=base.prefix_id or base_id,
+                )
+        await self._catalog.write_snapshot(snapshot, base)
+        return snapshot_id
+
+    async def _read_previous(self, current: CatalogVersion) -> Snapshot | None:
+        snapshot_id = current.snapshot_ids.get(self._name)
+        return None if snapshot_id is None else await self._catalog.read_snapshot(snapshot_id)
+
+    def _unite_columns(self, base: Snapshot | None) -> tuple[Column, ...]:
+        columns = base.table.columns if base else self._uploads[0].columns
+        for upload in self._uploads:
+            columns = unite_columns(self._name, columns, upload.columns)
+        return columns
+
+    def _get_complete_through(self, previous: Snapshot | None) -> datetime | None:
+        declared = self._request.complete_through
+        earlier = previous.table.complete_through if previous else None
+        if declared and earlier and declared < earlier:
+            raise ConflictError(
+                f"complete_through={declared.isoformat()} is before {earlier.isoformat()}, which "
+                f"table {self._name!r} already has. Only undoing a load moves it back"
+            )
+        return declared or earlier
+
+
+def _resolve_key(table: str, columns: Sequence[Column], key: Sequence[str]) -> tuple[str, ...]:
+    names = {column.name.lower(): column.name for column in columns}
+    for name in key:
+        if name.lower() not in names:
+            raise InvalidRequestError(f"key names {name!r}, which is no column of table {table!r}")
+    return tuple(dict.fromkeys(names[name.lower()] for name in key))
+
+
+def _get_types(columns: Sequence[Column]) -> dict[str, str]:
+    return {column.name.lower(): column.type for column in columns}
