@@ -53,8 +53,8 @@ release 0.4.0](#the-flows-of-release-040) have a table of their own.
 | An owner-local join equals pooled DuckDB, whether its check passes or fails | P4 | `consent/test_reductions.py` |
 | No check runs under a minimum group size, or under column limits | P1, for group sizes | `consent/test_reductions.py` |
 | Each hop of a trace is a declared and logged release of keys, which a revocation stops | P1, P2, P5, by the relay | `consent/test_reductions.py` |
-| Cells are retained only under the owner's term, and give the result of a fresh release | retention, P4 | `consent/test_retained_inputs.py` |
-| No key of a cell is sent after its expiry, a stricter policy, or the revocation of its term or first contract. Reinstating revives none | retention | The simulation |
+| Outputs are retained only under the owner's term, and give the result of a fresh release | retention, P4 | `consent/test_retained_inputs.py` |
+| No key of a retained output is sent after its expiry, a stricter policy, or the revocation of its term or first contract. Reinstating revives none | retention | The simulation |
 | Revoking retention refuses no run | `delivered` | |
 | A restored or rolled-back member grants nothing until its hold ends, and its older contracts stay void | operations | `test_restores.py` |
 | A witness reveals a rollback of all disks | operations | `test_restores.py` |
