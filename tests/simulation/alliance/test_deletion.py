@@ -7,6 +7,7 @@ import pytest
 from consentry.consent.invalidation.revocations import REVOCATION_GROUP
 from consentry.consent.messages import DeleteDerivedData, ReturnPermits
 from consentry.consent.permits.closing import PermitCloser
+from consentry.escrow.store.object_store import ObjectStore
 from consentry.escrow.store.objects import SAVED_STEP_GROUP
 from consentry.ledger.interface import Record
 from consentry.model.encoding import decode, encode
@@ -18,7 +19,7 @@ from consentry.wire.signing import Signed, decode_document
 from tests.support.simulator.alliance.scenarios import SCOPE, delay_requests, start_workload
 from tests.support.simulator.alliance.storage import FakeStorage
 from tests.support.simulator.alliance.users import OFFICER
-from tests.support.simulator.alliance.workload import ESCROW, OWNERS
+from tests.support.simulator.alliance.workload import ESCROW, OWNERS, REQUESTER, RETAINING_POLICY
 from tests.support.simulator.runner import run_simulation
 
 
@@ -96,5 +97,37 @@ def test_revocation_is_acknowledged_after_its_task_has_failed(is_caller_waiting,
                 await asyncio.sleep(10)
             assert not errors
             assert ledger.list_open_local(REVOCATION_GROUP) == []
+
+    run_simulation(run_scenario())
+
+
+def test_hosted_objects_are_listed_by_requester_and_evicted_with_receipts(monkeypatch):
+    stores, start = {}, ObjectStore.start
+
+    def start_and_index(store):
+        stores[store._resources.member] = store
+        start(store)
+
+    monkeypatch.setattr(ObjectStore, "start", start_and_index)
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await workload.officers[OWNERS[0]].apply_policy(RETAINING_POLICY)
+            await workload.run_analysis(workload.create_draft(reuse=ReuseDraft(("joined",), "1h")))
+            [escrow], store = workload.world.list_machines(ESCROW), stores[ESCROW]
+            call = escrow.process.create_task
+            [(requester, objects)] = (await call(store.list_hosted_objects())).items()
+            assert requester.startswith(f"{REQUESTER}/")
+            assert {item.kind for item in objects} == {"result", "intermediate", "retained_input"}
+            assert all(item.blob.byte_count for item in objects)
+
+            await call(store.evict_objects(objects))
+            await asyncio.sleep(1.0)
+            assert await call(store.list_hosted_objects()) == {}
+            assert not escrow.step_store.piece_ids
+            for owner in OWNERS:
+                expected = [item.blob.blob_id for item in objects if owner in item.snapshots]
+                [machine] = workload.world.list_machines(owner)
+                assert await list_receipted_objects(machine) == sorted(expected)
 
     run_simulation(run_scenario())
