@@ -12,10 +12,12 @@ from tests.faults.harness.fault_run import (
     PARTITION_BYTES,
     Load,
     run_with_faults,
+    run_with_upgrade,
     run_without_faults,
 )
 from tests.faults.harness.recorder import Recorder, read_history
 from tests.faults.harness.testbed import Testbed
+from tests.faults.harness.upgrades import CURRENT_PATH, RollingUpgrade, export_commit
 from tests.support.namespaces import enter_mount_namespace
 
 BANK_COUNT_MIN = 5
@@ -40,6 +42,7 @@ def parse_arguments():
     add("--output", type=Path, help="new directory for the history and the alliance")
     mode = parser.add_mutually_exclusive_group().add_argument
     mode("--alliance", type=Path, help="load this running alliance, and inject no faults")
+    mode("--upgrade-from", metavar="COMMIT", help="instead of faults, upgrade from this commit")
     mode("--check", type=Path, metavar="HISTORY", help="only check a recorded history")
     add(
         "--outage",
@@ -67,6 +70,11 @@ def record_history(arguments):
         alliance = LocalAlliance(arguments.alliance)
         run_without_faults(alliance, recorder, load)
         alliance.close_clients()
+    elif arguments.upgrade_from:
+        earlier_path = export_commit(arguments.upgrade_from, directory / "earlier_release")
+        with Testbed(directory / "alliance", arguments.banks, PARTITION_BYTES) as testbed:
+            upgrade = RollingUpgrade(testbed, recorder, earlier_path, CURRENT_PATH)
+            run_with_upgrade(testbed, recorder, load, upgrade)
     else:
         with Testbed(
             directory / "alliance", arguments.banks, PARTITION_BYTES, new_bank_count=1

@@ -23,7 +23,16 @@ if TYPE_CHECKING:
 def health(probe_peers: bool) -> None:
     """Show each node's state and the nodes it suspects. Exits with 1 unless all are ready."""
     nodes = connect().get_health(probe_peers)
-    headers = ("URL", "Node", "State", "Disk free", "Certificate expires", "Suspects", "Note")
+    headers = (
+        "URL",
+        "Node",
+        "State",
+        "Release",
+        "Disk free",
+        "Certificate expires",
+        "Suspects",
+        "Note",
+    )
     print_result(nodes, lambda: print_table(headers, map(_create_row, nodes)))
     if any(node.state != "ready" for node in nodes):
         click.get_current_context().exit(EXIT_ERROR)
@@ -35,6 +44,7 @@ def _create_row(node: "NodeHealth") -> tuple[str, ...]:
         node.url,
         node.node,
         node.state,
+        node.release or "",
         format_bytes(node.disk_free_bytes),
         format_time(node.certificate_expires_at),
         ", ".join(suspects),

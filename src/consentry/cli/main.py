@@ -45,6 +45,7 @@ COMMANDS = {
     "token": ("token:token", "Create, list and revoke API tokens."),
     "whoami": ("token:whoami", "Show the profile's member, user and roles."),
     "health": ("health:health", "Show the health of the member's nodes and their peers."),
+    "upgrade": ("upgrade:upgrade", "Show or finalize the member's upgrade."),
     "console": ("console:console", "Print the address of the web console."),
     "member": ("member:member", "Create and maintain a member."),
     "node": ("node:node", "Run and maintain a node."),

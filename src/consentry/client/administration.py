@@ -8,6 +8,7 @@ from consentry.client.session import ClientBase, quote
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import Role
 from consentry.wire.api import IssuedToken, NodeHealth, TokenInfo, TokenRequest, UserInfo
+from consentry.wire.upgrades import FinalizeRequest, UpgradeStatus
 
 HEALTH_TIMEOUT_SECONDS = 4.0
 
@@ -31,6 +32,21 @@ class AdministrationMethods(ClientBase):
     async def revoke_token(self, token_id: str) -> TokenInfo:
         """Return once no node accepts the token."""
         return await self._session.request("DELETE", f"/v1/tokens/{quote(token_id)}", TokenInfo)
+
+    async def get_upgrade_status(self) -> UpgradeStatus:
+        """Return the active protocol version, each node's release, and the operator's next step."""
+        return await self._session.request("GET", "/v1/upgrade", UpgradeStatus)
+
+    async def finalize_upgrade(self, version: int | None = None) -> UpgradeStatus:
+        """Activate `version`, by default the status's `target_version`. This can be repeated.
+
+        No node can return to the previous release afterwards. Raises `ConflictError` unless every
+        node answers and supports `version`.
+        """
+        if version is None:
+            version = (await self.get_upgrade_status()).target_version
+        body = FinalizeRequest(version)
+        return await self._session.request("POST", "/v1/upgrade/finalize", UpgradeStatus, body=body)
 
     async def get_health(self, probe_peers: bool = False) -> list[NodeHealth]:
         """Ask each node of the profile for its health. `probe_peers` also tests other members."""

@@ -135,6 +135,8 @@ class Client(BlockingWrapper):
     create_token = wrap_coroutine(AsyncClient.create_token)
     list_tokens = wrap_coroutine(AsyncClient.list_tokens)
     revoke_token = wrap_coroutine(AsyncClient.revoke_token)
+    get_upgrade_status = wrap_coroutine(AsyncClient.get_upgrade_status)
+    finalize_upgrade = wrap_coroutine(AsyncClient.finalize_upgrade)
     get_health = wrap_coroutine(AsyncClient.get_health)
     get_roster = wrap_coroutine(AsyncClient.get_roster)
     add_members = wrap_coroutine(AsyncClient.add_members)

@@ -81,4 +81,5 @@ class CatalogPublisher:
             policy.trusted_escrows,
             policy.host_for,
             self._resources.hold.get_hold_id(self._resources.member),
+            await self._resources.versions.read_contract_versions(),
         )

@@ -1,8 +1,10 @@
 """Verification and lookup of signed contracts."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+
+from msgspec import Struct
 
 from consentry.consent.plans import Plans
 from consentry.consent.resources import Resources
@@ -13,9 +15,11 @@ from consentry.model.errors import (
     InvalidContractError,
     NotFoundError,
     PermissionDeniedError,
+    UnavailableError,
 )
 from consentry.protocol.issuing import check_members
 from consentry.runtime.cache import LruCache
+from consentry.transport.dispatch import DECODE_ERRORS
 from consentry.wire.contract import Contract
 from consentry.wire.records import CONTRACT_TOPIC
 from consentry.wire.runs import RunRecord, get_run_key
@@ -34,6 +38,21 @@ class SignedContract:
 
 def is_contract_id(text: str) -> bool:
     return re.fullmatch("[0-9a-f]{64}", text) is not None
+
+
+class _ContractVersion(Struct):
+    format_version: int
+
+
+def create_version_error(
+    version: int, active_versions: Mapping[str, int], terms: Iterable[str] = ()
+) -> InvalidContractError:
+    """`active_versions` has the members whose active version is below `version`."""
+    members = ", ".join(f"{name} has version {number}" for name, number in active_versions.items())
+    return InvalidContractError(
+        f"the contract needs protocol version {version}, but {members}. Omit "
+        f"{', '.join(terms) or 'the later terms'}, or wait for `consentry upgrade finalize` there"
+    )
 
 
 def get_contract_key(contract_id: str) -> str:
@@ -59,6 +78,7 @@ class Contracts:
                 f"the limit is {CONTRACT_BYTES_MAX}"
             )
         check_members(self._resources.member, self._resources.environment.roster, [sender])
+        self._check_version(signed)
         contract = self._resources.signer.verify(signed, Contract)
         if not sender == signed.member == contract.requester:
             raise PermissionDeniedError(
@@ -67,6 +87,21 @@ class Contracts:
             )
         validate_contract(contract)
         return SignedContract(signed.digest, contract, signed)
+
+    def _check_version(self, signed: Signed) -> None:
+        """Refuse a later version by its number, before its terms fail to decode."""
+        try:
+            version = decode(signed.payload, _ContractVersion).format_version
+        except DECODE_ERRORS:
+            return  # The verification reports it.
+        member, versions = self._resources.member, self._resources.versions
+        if version <= self._resources.environment.versions.lowest:
+            return
+        if version <= (active_version := versions.get_active_version()):
+            return
+        if version <= versions.get_version_floor():
+            raise UnavailableError(f"{member} is finalizing protocol version {version}")
+        raise create_version_error(version, {member: active_version})
 
     def create_record(self, entry: SignedContract) -> Record:
         return create_contract_record(self._resources, entry)

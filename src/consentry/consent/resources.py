@@ -10,6 +10,7 @@ from consentry.consent.rollback.hold import Hold
 from consentry.consent.streams import StreamRouter
 from consentry.ledger.confirmed_time import ConfirmedTime
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
+from consentry.membership.versions import MemberVersions
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.model.identity import NodeId
@@ -55,6 +56,10 @@ class Resources:
     @cached_property
     def hold(self) -> Hold:
         return Hold(self.environment, self.ledger)
+
+    @cached_property
+    def versions(self) -> MemberVersions:
+        return MemberVersions(self.environment, self.ledger)
 
     @cached_property
     def confirmed_time(self) -> ConfirmedTime:

@@ -15,6 +15,7 @@ from consentry.contracts.parameters import (
     get_python_value,
     resolve_type_tags,
 )
+from consentry.contracts.term_versions import find_later_terms
 from consentry.contracts.validation import COLUMN, IDENTIFIER, LABEL, MEMBER, RECIPIENT, USER
 from consentry.ir.plan import RESULT_QUERY
 from consentry.model.conversion import convert_document, describe_value, suggest_name
@@ -22,7 +23,6 @@ from consentry.model.documents import DOCUMENT_BYTES_MAX, load_document, reraise
 from consentry.model.durations import parse_duration
 from consentry.model.errors import InvalidContractError
 from consentry.wire.contract import (
-    CONTRACT_FORMAT_VERSION,
     Conditions,
     Contract,
     ContractDraft,
@@ -98,11 +98,10 @@ def validate_contract(contract: Contract) -> None:
 
     The caller still has to compare the times with its clock, and the flows with its own plan.
     """
-    if not 1 <= contract.format_version <= CONTRACT_FORMAT_VERSION:
-        raise InvalidContractError(
-            f"unsupported contract format_version {contract.format_version}; "
-            f"this node supports 1 to {CONTRACT_FORMAT_VERSION}"
-        )
+    if (version := contract.format_version) < 1:
+        raise InvalidContractError(f"unsupported contract format_version {version}")
+    if terms := find_later_terms(contract, version):
+        raise InvalidContractError(f"contract format_version {version} lacks {', '.join(terms)}")
     with reraise_as(InvalidContractError):
         _validate_terms(contract)
         _validate_parties(contract)

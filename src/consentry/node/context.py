@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from consentry.engine.service import WorkerEngine
 from consentry.ledger.replicated import ReplicatedLedger
+from consentry.membership.upgrades import Upgrades
 from consentry.node.config import NodeConfig
 from consentry.node.roster_store import RosterStore
 from consentry.node.services import Services
@@ -26,3 +27,4 @@ class NodeContext:
     tables: TableStore
     services: Services
     roster_store: RosterStore
+    upgrades: Upgrades

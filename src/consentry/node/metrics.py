@@ -10,6 +10,7 @@ from prometheus_client.registry import Collector
 from consentry.consent.approval.approvals import REVIEW_GROUP
 from consentry.consent.invalidation.revocations import REVOCATION_GROUP
 from consentry.consent.permits.open_permits import PERMIT_GROUP
+from consentry.model.version import VERSION
 from consentry.node.context import NodeContext
 
 # Not the library's latest format: every Prometheus version reads this one.
@@ -96,6 +97,8 @@ class Metrics:
             buckets=_DURATION_BUCKETS,
             registry=registry,
         )
+        release = prometheus_client.Info("consentry_build", "The release.", registry=registry)
+        release.info({"release": VERSION})
         ledger, transport = context.ledger, context.transport
         gauges: dict[str, tuple[str, Callable[[], float]]] = {
             "ledger_active": ("1 once the ledger has recovered.", lambda: ledger.is_active),
@@ -106,6 +109,18 @@ class Metrics:
             "member_on_hold": (
                 "1 while the member waits for an officer after a restore or a rollback.",
                 lambda: context.services.hold.is_held_locally,
+            ),
+            "active_version": (
+                "The member's active protocol version.",
+                context.upgrades.versions.get_active_version,
+            ),
+            "version_floor": (
+                "The protocol version that a node must support in order to start.",
+                context.upgrades.versions.get_version_floor,
+            ),
+            "supported_version": (
+                "The highest protocol version of this node's release.",
+                lambda: context.environment.versions.highest,
             ),
             "open_permits": (
                 "Permits that this member issued and has not closed.",

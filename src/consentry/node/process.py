@@ -20,6 +20,7 @@ from consentry.ledger.clock import MemberClock
 from consentry.ledger.replicated import ReplicatedLedger
 from consentry.ledger.storage.database import open_database
 from consentry.ledger.storage.schema import ChangedRows
+from consentry.membership.upgrades import Upgrades
 from consentry.model.identity import Roster
 from consentry.model.thresholds import set_thresholds
 from consentry.node.abandoned import (
@@ -164,6 +165,7 @@ async def _start_node(
     _logger.info("recovering the ledger", extra={"boot_id": context.environment.boot_id})
 
     await context.ledger.wait_until_active()
+    context.upgrades.start()
     context.roster_store.load_local()
     move_unknown_blobs(config.directory, context.ledger)
     purger = AbandonedPartPurger(config.directory, context.ledger)
@@ -239,6 +241,7 @@ def _create_context(
             environment, transport, ledger, signer, engine, blobs, tables, escrow_limits
         ),
         roster_store=RosterStore(environment, transport, ledger),
+        upgrades=Upgrades(environment, transport, ledger),
     )
 
 

@@ -5,16 +5,18 @@ import re
 from collections.abc import Sequence
 
 from msgspec import structs
+from msgspec.structs import replace
 
 from consentry.consent.approval.reviews import check_conditions
 from consentry.consent.approval.schemas import compute_schema_digest
-from consentry.consent.contracts import Contracts, SignedContract
+from consentry.consent.contracts import Contracts, SignedContract, create_version_error
 from consentry.consent.messages import PrestartForkServer
 from consentry.consent.resources import Resources
 from consentry.contracts.column_types import unite_types
 from consentry.contracts.draft_checks import DraftChecks
 from consentry.contracts.parameters import create_parameters
 from consentry.contracts.table_rules import UNDETERMINED_TYPE
+from consentry.contracts.term_versions import compute_required_version, find_later_terms
 from consentry.ir.plan import (
     RESULT_QUERY,
     Column,
@@ -96,7 +98,6 @@ class Drafter:
             catalogs |= await self._catalogs.confirm_catalogs(draft.owners, started_at)
             computation, plan, _ = await self._plan(draft, parameters, table_names, catalogs)
         flows = create_flows(plan)
-        escrows = draft.escrows or await self._choose_escrows(draft, candidates, catalogs)
         now = resources.environment.get_time()
         contract = Contract(
             format_version=CONTRACT_FORMAT_VERSION,
@@ -109,7 +110,7 @@ class Drafter:
             owners=draft.owners,
             approvers=approvers,
             recipients=recipients,
-            escrows=escrows,
+            escrows=draft.escrows,
             has_default_escrows=not draft.escrows,
             computation=computation,
             schema_digests={
@@ -129,9 +130,30 @@ class Drafter:
             expires_at=now + parse_duration(draft.valid_for),
             nonce=resources.environment.create_id(),
         )
+        version = compute_required_version(contract)
+        escrows = draft.escrows or await self._choose_escrows(draft, candidates, catalogs, version)
+        contract = replace(contract, format_version=version, escrows=escrows)
+        await self._check_versions(contract, started_at)
         await check_conditions(resources, contract, draft.conditions)
         await self._contracts.plans.check_own_group_size(contract)
         return self._contracts.verify_contract(resources.signer.sign(contract), member)
+
+    async def _check_versions(self, contract: Contract, started_at: float) -> None:
+        """Refuse at once what a party would refuse. One that does not answer checks for itself."""
+        if (version := contract.format_version) <= self._resources.environment.versions.lowest:
+            return
+
+        def select_earlier(catalogs: dict[str, Catalog]) -> dict[str, int]:
+            items = ((name, catalog.versions.highest) for name, catalog in catalogs.items())
+            return {name: number for name, number in items if number < version}
+
+        parties = [*contract.approvers, *contract.escrows, *contract.recipient_members]
+        earlier = select_earlier(await self._catalogs.get_catalogs(parties))
+        if earlier:  # An invalidation may have been lost.
+            earlier = select_earlier(await self._catalogs.confirm_catalogs([*earlier], started_at))
+        if earlier:
+            terms = find_later_terms(contract, min(earlier.values()))
+            raise create_version_error(version, earlier, terms)
 
     async def _get_hold_nonces(
         self, approvers: Sequence[str], catalogs: dict[str, Catalog]
@@ -221,7 +243,11 @@ class Drafter:
         return sorted(names, key=lambda name: (name in interested, compute_digest((owners, name))))
 
     async def _choose_escrows(
-        self, draft: ContractDraft, candidates: list[str], catalogs: dict[str, Catalog]
+        self,
+        draft: ContractDraft,
+        candidates: list[str],
+        catalogs: dict[str, Catalog],
+        version: int,
     ) -> tuple[str, ...]:
         requester = self._resources.member
         interested = {requester, *(name.partition("/")[0] for name in draft.recipients)}
@@ -245,7 +271,9 @@ class Drafter:
                 catalog = (await self._catalogs.get_catalogs([candidate])).get(candidate)
             if catalog is None:
                 unreachable.append(candidate)
-            elif matches_member(catalog.host_for, requester):
+            elif (
+                matches_member(catalog.host_for, requester) and version <= catalog.versions.highest
+            ):
                 escrows.append(candidate)
         # With no usable escrow, the owners or the escrow refuse the run and state the reason.
         return tuple(escrows or unreachable[:_DEFAULT_ESCROW_COUNT] or candidates[:1])

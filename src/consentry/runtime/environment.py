@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from random import Random
 
 from consentry.model.identity import NodeId, Roster
+from consentry.wire.versions import SUPPORTED_VERSIONS, VersionRange
 
 
 @dataclass(frozen=True)
@@ -21,6 +22,7 @@ class Environment:
     random: Random  # `random.SystemRandom` in production
     get_cpu_time: Callable[[], float] = lambda: 0.0  # Seconds of CPU used by the event loop
     is_host_saturated: Callable[[], bool] = lambda: False
+    versions: VersionRange = SUPPORTED_VERSIONS
 
     @property
     def member(self) -> str:

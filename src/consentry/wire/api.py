@@ -8,6 +8,7 @@ from consentry.model.errors import ErrorInfo
 from consentry.model.identity import Role
 from consentry.wire.consent import ScopeKind
 from consentry.wire.contract import Conditions
+from consentry.wire.versions import VersionRange
 
 ItemT = TypeVar("ItemT")
 
@@ -143,6 +144,9 @@ class NodeHealth(Struct, frozen=True, kw_only=True):
     disk_free_bytes: int | None = None
     certificate_expires_at: float | None = None
     peers: tuple[PeerHealth, ...] = ()
+    release: str | None = None
+    versions: VersionRange | None = None  # The protocol versions that `release` supports
+    active_version: int | None = None  # None until the ledger has recovered
 
 
 class TokenRequest(Struct, frozen=True, forbid_unknown_fields=True):

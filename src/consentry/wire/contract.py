@@ -9,7 +9,8 @@ from consentry.model.encoding import Tagged
 from consentry.wire.flows import Flows, FragmentFlow, JoinKeyFlow
 
 # Version 2 added key flows. Version 3 has no planner version, and no SQL in its flows.
-CONTRACT_FORMAT_VERSION = 3
+# From 6 on, a contract's format is the lowest protocol version that has all its terms.
+CONTRACT_FORMAT_VERSION = 6
 
 # Like `MIN_GROUP_SIZE_PARAMETER`, the escrow binds this to the condition of the same name.
 MIN_RESULT_GROUP_SIZE_PARAMETER = "_min_result_group_size"

@@ -7,6 +7,7 @@ from msgspec import Struct
 from consentry.ir.plan import Column
 from consentry.wire.holds import HoldId
 from consentry.wire.part_statistics import ColumnStatistics
+from consentry.wire.versions import VersionRange
 
 DISK_RESERVE_BYTES = 1 << 30  # Free space that jobs and their results leave to the ledger
 
@@ -47,6 +48,7 @@ class Catalog(Struct, frozen=True):
     trusted_escrows: tuple[str, ...]  # "*" matches any member
     host_for: tuple[str, ...]
     hold_id: HoldId = HoldId()  # Of its latest hold, which a new contract must name
+    versions: VersionRange = VersionRange(6, 6)  # It refuses a contract of a higher version
 
 
 class PartDescription(Struct, frozen=True):

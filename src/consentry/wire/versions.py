@@ -1,13 +1,15 @@
 """Protocol versions, which cover messages, signed documents and stored formats.
 
-docs/versions.md has the rules for changing a format.
+docs/upgrades.md has the rules for changing a format.
 """
 
 from msgspec import Struct
 
 from consentry.model.errors import UnavailableError
 
-BASE_VERSION = 6  # The first version that interoperates with its successor
+# Ledger keys, each followed by a version. Their values are empty.
+ACTIVE_VERSION_PREFIX = "active_version/"  # The member's nodes may write its formats
+VERSION_FLOOR_PREFIX = "version_floor/"  # A release that lacks it must not start
 
 
 class VersionRange(Struct, frozen=True, array_like=True):

@@ -11,6 +11,7 @@ from tests.faults.harness.workload import Workload
 
 ROW_COUNT = 6000
 PARTITION_BYTES = 2 << 20  # A join with the wires of two banks exceeds this
+_FINALIZED_LOAD_SECONDS = 3
 
 
 class Load(NamedTuple):
@@ -36,6 +37,18 @@ def run_with_faults(testbed, recorder, load, fault_seconds_max):
     with recorder.record_errors():
         record_disk_scan(testbed, recorder)
         record_restores(testbed, recorder)
+
+
+def run_with_upgrade(testbed, recorder, load, upgrade):
+    """Start `testbed` with the earlier release, and complete the `RollingUpgrade` under `load`."""
+    testbed.start(python_path=upgrade.earlier_path)
+    users = _set_up_users(testbed.alliance, recorder, load.seed, testbed.new_banks)
+    deadline = time.monotonic() + load.duration_seconds
+    with Workload(users, load):
+        upgrade.upgrade_alliance()
+        recorder.has_error.wait(max(deadline - time.monotonic(), _FINALIZED_LOAD_SECONDS))
+    record_observations(testbed, users)
+    _record_operations(users)
 
 
 def run_without_faults(alliance, recorder, load):

@@ -28,7 +28,7 @@ from tests.support.namespaces import enter_mount_namespace
 NODES_PER_BANK = 5
 RECOVERY_TIMEOUT_SECONDS = 120
 
-_HOOK_DIRECTORY = Path(__file__).with_name("node_hooks")
+HOOK_DIRECTORY = Path(__file__).with_name("node_hooks")
 _CLOCK_POLL_SECONDS = 0.05  # Of the hook that reads a node's clock offset
 _TMPFS_SIZE = "4g"
 _FILLER_BYTES = 16 << 20
@@ -96,7 +96,7 @@ class Testbed:
         self.tmpfs_nodes.append(node)
         return True
 
-    def start(self, archive_age_seconds=None):
+    def start(self, archive_age_seconds=None, python_path=HOOK_DIRECTORY):
         """`archive_age_seconds` replaces the age from which the nodes archive records."""
         for node in self.nodes:
             (self._control_root / node).mkdir(parents=True)
@@ -113,7 +113,7 @@ class Testbed:
         self.list_transfers()  # Returns once the relay listens
         self._cleanup.callback(self.alliance.stop)
         variables = {
-            "PYTHONPATH": str(_HOOK_DIRECTORY),
+            "PYTHONPATH": str(python_path),
             "CONSENTRY_FAULTS": str(self._control_root),
         }
         if archive_age_seconds is not None:

@@ -13,6 +13,7 @@ import uvloop
 
 from consentry.client.profile import Profile
 from consentry.ledger.interface import CLOSED_PREFIX, LedgerStatus
+from consentry.membership.upgrades import Upgrades
 from consentry.model.errors import (
     ConflictError,
     NotFoundError,
@@ -68,6 +69,10 @@ class StubLedger:
 
     def list_open_local(self, group):
         return []
+
+    def get_last_local(self, prefix):
+        keys = [key for key in self.records if key.startswith(prefix)]
+        return self.records[max(keys)] if keys else None
 
     def get_local(self, key):
         return self.records.get(key)
@@ -165,6 +170,7 @@ class StubNode:
                 witnesses=SimpleNamespace(publish=lambda: asyncio.sleep(0)),
             ),
         )
+        context.upgrades = Upgrades(context.environment, context.transport, self.ledger)
         self._server = self.run(start_api(context))
 
     def run(self, coroutine):

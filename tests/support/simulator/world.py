@@ -7,6 +7,7 @@ from consentry.ledger.clock import MemberClock
 from consentry.ledger.replicated import ReplicatedLedger
 from consentry.model.identity import MemberInfo, NodeAddress, Roster
 from consentry.runtime.environment import Environment
+from consentry.wire.versions import SUPPORTED_VERSIONS
 from tests.support.simulator.disk import SimulatedDatabase, SimulatedDisk
 from tests.support.simulator.loop import NO_PROCESS, Process, Violation
 from tests.support.simulator.network import Network, SimulatedTransport
@@ -32,6 +33,7 @@ class Machine:
         self.clock_offset = self.clock_offset_min = self.clock_offset_max = EPOCH_SECONDS
         self.clock_error = 0.0  # Of one node per member at most. No check allows for it.
         self.clock = None
+        self.versions = SUPPORTED_VERSIONS  # Of the release that the next boot runs
         self.has_lost_data = False  # From a rollback until the next completed recovery
         self.replacement_count = 0  # Of ledgers that another history has superseded
         self._has_finished_boot = asyncio.Event()
@@ -57,7 +59,9 @@ class Machine:
         random = Random(world.random.getrandbits(64))
         boot_id = random.randbytes(16).hex()
         roster = Roster(world.members)
-        self.environment = Environment(self.node, boot_id, roster, self.create_clock(), random)
+        self.environment = Environment(
+            self.node, boot_id, roster, self.create_clock(), random, versions=self.versions
+        )
         self.process = Process(world.loop, self.node)
         self.transport = SimulatedTransport(world.network, self.environment, self.process)
         database = SimulatedDatabase(self.disk)

@@ -17,7 +17,7 @@ COMPUTATION = create_contract().computation
 @pytest.mark.parametrize(
     ("fields", "expected_message"),
     [
-        ({"format_version": 4}, "unsupported contract format_version 4"),
+        ({"format_version": 0}, "unsupported contract format_version 0"),
         ({"approvers": ("bank_01", "bank_02")}, "lacks 'bank_03'"),
         ({"approvers": ("bank_02", "bank_03")}, "lacks 'bank_01'"),
         ({"owners": ()}, "owners: must not be empty"),

@@ -13,7 +13,7 @@ AUDIT_KINDS = (
     *("approval", "rejection", "endorsement", "void_endorsement", "permit", "deletion"),
     *("revocation", "revocation_acknowledgment", "reinstatement", "policy", "policy_proposal"),
     *("table_load", "table_undo", "table_add_column", "table_delete", "table_drop"),
-    *("token_created", "token_revoked", "roster_change"),
+    *("token_created", "token_revoked", "roster_change", "upgrade_finalizing", "upgrade_finalized"),
     *("forced_recovery", "rollback_detected", "hold_confirmed", "hold_ended"),
 )
 

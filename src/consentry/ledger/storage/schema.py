@@ -15,8 +15,13 @@ from consentry.ledger.storage.checksums import (
 )
 from consentry.ledger.storage.locators import compute_locator
 from consentry.model.errors import ConflictError, InvalidRequestError
+from consentry.wire.records import get_sequence_key
+from consentry.wire.versions import ACTIVE_VERSION_PREFIX, SUPPORTED_VERSIONS
 
-SCHEMA_VERSION = 5
+BASE_SCHEMA_VERSION = 5  # That of protocol version 6
+# (protocol version, SQL) of each later schema version. The previous release cannot read the result,
+# so a replica migrates at its first start after that version has become active.
+DEFERRED_MIGRATIONS: list[tuple[int, str]] = []
 NODE_COUNTS = (1, 3, 5)
 
 # The checkpoint thread competes for the GIL after each statement, so one covers many rows.
@@ -120,10 +125,11 @@ def prepare_schema(connection: sqlite3.Connection, node_count: int, first_frame_
     if node_count not in NODE_COUNTS:
         raise InvalidRequestError(f"node_count must be one of {NODE_COUNTS}, not {node_count}")
     (version,) = connection.execute("PRAGMA user_version").fetchone()
-    if not 0 <= version <= SCHEMA_VERSION:
+    version_max = BASE_SCHEMA_VERSION + len(DEFERRED_MIGRATIONS)
+    if not 0 <= version <= version_max:
         raise ConflictError(
             f"the ledger has schema version {version}; "
-            f"this release reads versions up to {SCHEMA_VERSION}"
+            f"this release reads versions up to {version_max}"
         )
     migrations = [
         f"{_VERSION_1_SCHEMA} INSERT INTO replica VALUES ({node_count:d}, 0, 0);",
@@ -137,13 +143,25 @@ def prepare_schema(connection: sqlite3.Connection, node_count: int, first_frame_
             verify_structure(connection)  # After a failure, the earlier release can still start.
         connection.create_function("compute_locator", 1, compute_locator)
         connection.executescript(
-            f"BEGIN; {''.join(migrations)} PRAGMA user_version = {SCHEMA_VERSION}; COMMIT;"
+            f"BEGIN; {''.join(migrations)} PRAGMA user_version = {BASE_SCHEMA_VERSION}; COMMIT;"
             "PRAGMA wal_checkpoint(TRUNCATE);"  # The WAL holds a copy of every record.
         )
     verify_node_count(connection, node_count)
     add_missing_checksums(connection)
     for name, target in _INDEX_COPIES.items():
         connection.execute(f"CREATE INDEX IF NOT EXISTS {INDEX_COPY_PREFIX}{name} ON {target}")
+    _apply_deferred_migrations(connection, version)
+
+
+def _apply_deferred_migrations(connection: sqlite3.Connection, stored_version: int) -> None:
+    for version, (protocol_version, sql) in enumerate(DEFERRED_MIGRATIONS, BASE_SCHEMA_VERSION + 1):
+        if version <= stored_version:
+            continue
+        locator = compute_locator(get_sequence_key(ACTIVE_VERSION_PREFIX, protocol_version))
+        rows = connection.execute("SELECT 1 FROM records WHERE locator = ?", (locator,)).fetchall()
+        if not rows and protocol_version > SUPPORTED_VERSIONS.lowest:
+            return
+        connection.executescript(f"BEGIN; {sql} PRAGMA user_version = {version}; COMMIT;")
 
 
 def verify_node_count(connection: sqlite3.Connection, node_count: int) -> None:

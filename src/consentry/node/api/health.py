@@ -6,6 +6,7 @@ from contextlib import suppress
 from aiohttp import web
 
 from consentry.model.errors import UnavailableError
+from consentry.model.version import VERSION
 from consentry.node.api.routing import Call, Router
 from consentry.node.context import NodeContext
 from consentry.node.metrics import METRICS_MEDIA_TYPE, get_disk_free_bytes
@@ -52,6 +53,7 @@ async def get_health(call: Call, probe_peers: bool = False) -> NodeHealth:
             async with asyncio.timeout(PROBE_SECONDS):
                 await gather_or_cancel(map(transport.wait_until_silent, nodes))
     state, message = _get_state(context)
+    versions = context.upgrades.versions
     return NodeHealth(
         node=str(context.environment.node),
         url=context.config.api_urls[context.config.index],
@@ -67,6 +69,9 @@ async def get_health(call: Call, probe_peers: bool = False) -> NodeHealth:
             )
             for member in members
         ),
+        release=VERSION,
+        versions=context.environment.versions,
+        active_version=versions.get_active_version() if context.ledger.is_active else None,
     )
 
 
@@ -107,4 +112,7 @@ def _get_state(context: NodeContext) -> tuple[NodeState, str]:
         return "no_sandbox", sandbox_error
     if context.services.hold.is_held_locally:  # Still ready, since officers need its API.
         return "ready", "the member is on hold and grants nothing; see `consentry hold`"
+    version = context.environment.versions.highest
+    if context.upgrades.versions.get_active_version() < version:
+        return "ready", f"version {version} is not finalized; see `consentry upgrade status`"
     return "ready", ""

@@ -32,6 +32,7 @@ ROUTE_MODULES = (
     "tables",
     "audit",
     "roster",
+    "upgrade",
     "tokens",
     "sign_in",
     "health",

@@ -44,6 +44,8 @@ const KINDS = [
   "token_created",
   "token_revoked",
   "roster_change",
+  "upgrade_finalizing",
+  "upgrade_finalized",
   "forced_recovery",
   "rollback_detected",
   "hold_confirmed",

@@ -1,5 +1,6 @@
 import { createActionButton } from "../components/forms.js";
 import { createNotice } from "../components/notices.js";
+import { createUpgradeCard } from "../components/upgrade.js";
 import {
   createBadge,
   createCard,
@@ -87,5 +88,6 @@ export async function renderPage({ signal }) {
       createActionButton("Probe all nodes", probePeers),
     ),
     view,
+    createUpgradeCard(signal),
   ];
 }

@@ -1,0 +1,1 @@
+"""What all nodes of a member agree on about themselves."""

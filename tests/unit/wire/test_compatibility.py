@@ -1,0 +1,114 @@
+"""The current formats against those of the released versions. See docs/upgrades.md."""
+
+import json
+from typing import Annotated, Literal
+
+import pytest
+from msgspec import Meta, defstruct
+
+from consentry.contracts.term_versions import TERM_VERSIONS
+from consentry.wire.versions import SUPPORTED_VERSIONS
+from tests.support.formats import (
+    FROZEN_DIRECTORY,
+    compare_formats,
+    describe_formats,
+    describe_types,
+    format_description,
+)
+
+# By the path of an addition: the check that keeps it from earlier releases, or why they may drop it
+GUARDED_ADDITIONS: dict[str, str] = {}
+
+FIELDS = [("name", str), ("state", Literal["a", "b"], "a"), ("count", int, 0)]
+ADDED_FIELD = ("limit", int, 0)
+
+
+@pytest.fixture(scope="module")
+def current():
+    return describe_formats()
+
+
+def list_incompatibilities(frozen, current, version):
+    differences = compare_formats(frozen, current)
+    if version == SUPPORTED_VERSIONS.highest:
+        return differences
+    paths = {f"signed Contract.{path}" for path, n in TERM_VERSIONS.items() if n > version}
+    paths |= {path for path in GUARDED_ADDITIONS if not path.startswith("signed Contract.")}
+    return [item for item in differences if not (item.is_addition and item.path in paths)]
+
+
+def read_frozen_versions():
+    return {int(p.stem): json.loads(p.read_text()) for p in FROZEN_DIRECTORY.glob("*.json")}
+
+
+def select_urgent_requests(description):
+    roots = {name: item for name, item in description["roots"].items() if name.startswith("URGENT")}
+    return description | {"roots": roots}
+
+
+def test_formats_are_compatible_with_each_supported_release(current):
+    frozen_versions = read_frozen_versions()
+    assert frozen_versions.keys() >= {*range(SUPPORTED_VERSIONS.lowest, SUPPORTED_VERSIONS.highest)}
+    for version, frozen in frozen_versions.items():
+        if version in SUPPORTED_VERSIONS:
+            assert list_incompatibilities(frozen, current, version) == []
+
+
+def test_stop_and_fence_requests_never_change_incompatibly(current):
+    urgent = select_urgent_requests(current)
+    for tag in ("StopAttempts", "FenceAttempts", "StopRelease", "CheckReceipts"):
+        assert f"URGENT request {tag}" in urgent["roots"]
+    for frozen in read_frozen_versions().values():
+        differences = compare_formats(select_urgent_requests(frozen), urgent)
+        assert [item for item in differences if not item.is_addition] == []
+
+
+def test_new_contract_term_needs_a_version(current, monkeypatch):
+    frozen, version = json.loads(format_description(describe_formats())), SUPPORTED_VERSIONS.highest
+    assert list_incompatibilities(frozen, current, version) == []
+    del frozen["structs"]["consentry.wire.flows.FragmentFlow"]["fields"]["group_by"]
+    (difference,) = list_incompatibilities(frozen, current, version - 1)
+    assert difference.path == "signed Contract.plan.fragments.group_by"
+    monkeypatch.setitem(TERM_VERSIONS, "plan.fragments.group_by", version)
+    assert list_incompatibilities(frozen, current, version - 1) == []
+
+
+@pytest.mark.parametrize(
+    ("root", "fields", "options", "expected_additions"),
+    [
+        pytest.param("request", FIELDS, {}, [], id="class_renamed"),
+        pytest.param("request", [*FIELDS, ADDED_FIELD], {}, [True], id="optional_field"),
+        pytest.param("request", [("limit", int), *FIELDS], {}, [False], id="required_field"),
+        pytest.param("signed", [*FIELDS, ADDED_FIELD], {}, [False], id="default_is_signed"),
+        pytest.param("signed", [*FIELDS, ADDED_FIELD], {"omit_defaults": True}, [True], id="term"),
+        pytest.param("request", FIELDS[:2], {}, [False], id="field_removed"),
+        pytest.param("request", [FIELDS[0], *FIELDS[:0:-1]], {}, [False], id="order"),
+        pytest.param("request", [*FIELDS[:2], ("count", int, 1)], {}, [False], id="default"),
+        pytest.param("request", [("name", bytes), *FIELDS[1:]], {}, [False], id="type"),
+        pytest.param(
+            "request",
+            [("name", Annotated[str, Meta(max_length=1)]), *FIELDS[1:]],
+            {},
+            [False],
+            id="limit",
+        ),
+        pytest.param(
+            "request",
+            [FIELDS[0], ("state", Literal["a", "b", "c"], "a"), FIELDS[2]],
+            {},
+            [True],
+            id="new_value",
+        ),
+        pytest.param(
+            "request",
+            [FIELDS[0], ADDED_FIELD, *FIELDS[1:]],
+            {"array_like": True},
+            [False, True],
+            id="array_shifted",
+        ),
+    ],
+)
+def test_change_of_a_nested_struct_is_classified(root, fields, options, expected_additions):
+    old = describe_types({root: dict[str, defstruct("Old", FIELDS, **options) | None]})
+    new = describe_types({root: dict[str, defstruct("New", fields, **options) | None]})
+    assert [item.is_addition for item in compare_formats(old, new)] == expected_additions
