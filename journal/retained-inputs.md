@@ -1,5 +1,7 @@
 # Retained inputs
 
+Both designs below were replaced by [kept scan outputs](kept-scan-outputs.md). The rules of terms and lineage still hold.
+
 ## Problem
 
 Analyses with fresh parameters read the same few columns, and every run moved all of its rows again. A saved step

@@ -1,0 +1,55 @@
+# Retained inputs as kept scan outputs
+
+## Problem
+
+[Per-row cells](retained-inputs.md) cut a full-size wave from 41 to 5.5 GB, but it took 69 to 93 s instead of about 50, because the escrow decoded,
+selected and hashed every row. They had their own scan, codec, worker and stage tasks. Commit `44d1439` is the last that has them.
+
+## Decisions
+
+| Question | Option | Outcome |
+|---|---|---|
+| Unit | A scan task, as in the scan cache | Its parts change with every window and append. Not built |
+| | One part and bucket | Chosen. `DISTINCT` then sees one part at a time: `active_payers` sent 128 MB instead of 55 |
+| Who encrypts | The owner | The scan cache could no longer serve a stream as it is. Not built |
+| | The escrow, under keys in the stream's trailer | Chosen |
+| An output on another node | Pass that node the key, as for cells | Not needed without selections |
+| | Fetch the ciphertext | Chosen. Descriptors are in the ledger record, so no node reads an index at boot |
+| Filters with fresh values | Keep all | Fills the quota with outputs that never recur. Not built |
+| | Keep a filtered output at its second release | Chosen |
+
+A key now opens exactly the rows that the release would have sent, and the escrow learns no row positions. The other rules are unchanged, and so are their
+scenarios and mutations. `identity_omits_part` and `identity_omits_bucket` replace the mutations of shares.
+
+## Measurements
+
+`bench.reference local --scale 0.05 --banks 5 --nodes-per-bank 3 --wave 40 --fault-share 0`, with appends, one trusted escrow and retention of everything.
+All nodes shared three cores, at a load average of 30 to 65. The CPU time of one wave varied by a factor of two between runs, so **no difference in time
+below is established**. Every fourth result was checked, and none was wrong. Cells are compressed on loopback and other streams are not, so
+compare each design with its own first wave. The third run of outputs shared its cores with another measurement.
+
+| Design | MB of waves 1 to 4 | CPU seconds | Seconds |
+|---|---|---|---|
+| Off | 1,446, 1,279, 1,648, 1,846 | 66, 51, 65, 83 | 24, 18, 23, 30 |
+| | 1,460, 1,279, 1,668, 1,859 | 137, 64, 85, 69 | 56, 23, 31, 24 |
+| Outputs | 1,568, 1,165, 1,268, 1,432 | 96, 69, 57, 67 | 35, 25, 20, 24 |
+| | 1,567, 1,177, 1,327, 1,419 | 106, 50, 76, 108 | 39, 18, 27, 40 |
+| | 1,550, 1,160, 1,310, 1,456 | 115, 78, 97, 164 | 43, 29, 35, 72 |
+| Cells | 388, 147, 147, 119 | 150, 102, 91, 97 | 66, 41, 32, 34 |
+| | 394, 152, 134, 129 | 100, 78, 113, 134 | 36, 28, 40, 49 |
+
+One run each of three waves of six large analyses (`--analyses large --wave 6`):
+
+| Design | MB | CPU seconds |
+|---|---|---|
+| Off | 2,725, 3,031, 2,533 | 126, 103, 95 |
+| Outputs | 2,831, 2,314, 1,460 | 154, 83, 89 |
+| Cells | 715, 65, 41 | 170, 135, 81 |
+
+The target was half the time with 40% of the bytes. **Both are missed:** the fourth wave sends 77% of the bytes, and is not measurably faster.
+
+| Cause | Evidence | What would remove it |
+|---|---|---|
+| Waves this small are not warm | Eight large analyses ran five different queries. Those that hit sent 1 MB instead of 293 to 408 | Measure with waves of 300 |
+| Probably the bucket count, which follows a run's size | `forwarded_payments` hit nothing at 917 MB after a run of 681 MB. The counts were not recorded | Prefer a larger count that the escrow already holds. Not built |
+| Medium analyses have fresh thresholds, and windows that cut most parts at this scale | 2% fewer bytes | Only selections of rows served those |
