@@ -14,7 +14,6 @@ from consentry.wire.consent import Attempt, FenceReceipt
 from consentry.wire.dependencies import Dependency
 from consentry.wire.records import PermitSet
 from consentry.wire.retention import OFFER_COUNT_MAX, OutputOffer
-from consentry.wire.runs import ResultReference
 from consentry.wire.signing import Signed
 from consentry.wire.storage import Catalog
 from consentry.wire.views import ExpectedDecision, Holding
@@ -160,7 +159,7 @@ class Delegation(Struct, frozen=True):
     """Lets an escrow obtain the other approvals of a run together with the first permits."""
 
     requester_approval: Signed
-    driver_index: int  # The requester's node that receives `ReportApprovals` and `AnnounceResult`
+    driver_index: int  # The requester's node that receives `ReportApprovals`
 
 
 class ReportApprovals(Request[None], frozen=True):
@@ -169,14 +168,6 @@ class ReportApprovals(Request[None], frozen=True):
     tag = "ReportApprovals"
     run_id: str
     replies: dict[str, ApprovalReply]  # By approver
-
-
-class AnnounceResult(Request[None], frozen=True):
-    """Escrow to driver: a hint that this result is being stored, for a fetch that waits."""
-
-    tag = "AnnounceResult"
-    run_id: str
-    result: ResultReference
 
 
 class PartRange(Struct, frozen=True, array_like=True):

@@ -25,7 +25,6 @@ from consentry.escrow.messages import (
     AwaitJob,
     ExecuteRun,
     ExecutionReply,
-    Level,
     Offer,
     PreviewReuse,
     ProbeEscrow,
@@ -94,11 +93,12 @@ class Executions:
         entry = self._contracts.verify_contract(request.contract, sender)
         # A forwarded request never waits for a job that may itself be waiting for the caller.
         key = entry.contract_id, request.run_id, request.is_forwarded
-        if request.is_tentative and self._requests.get_task(key) is None:
+        if request.level_max is not None and self._requests.get_task(key) is None:
             with suppress(PermissionDeniedError):  # `_route_job` refuses the run.
                 offer = await self.create_offer(peer, create_probe(entry, request.run_id))
                 local_index = self._resources.environment.node.index
-                if offer.level > Level.LIGHT or offer.node_index != local_index:
+                is_loaded = offer.level > request.level_max or offer.backlog_class > 0
+                if is_loaded or offer.node_index != local_index:
                     return ExecutionReply(offer=offer)
         # A second driver or a retry joins the running job.
         job = self._requests.ensure_task(key, lambda: self._route_job(entry, request))

@@ -8,8 +8,6 @@ from contextlib import nullcontext
 from functools import partial
 
 from consentry.consent.contracts import Contracts, SignedContract
-from consentry.consent.messages import AnnounceResult
-from consentry.consent.permits.attempts import notify_driver
 from consentry.consent.resources import Resources
 from consentry.contracts.description import is_data_failure
 from consentry.escrow.admission import Admission, Reservation, format_requester
@@ -297,7 +295,6 @@ class Jobs:
             result.conditions,
         )
         history = RunHistory(resources, contract.requester, entry.contract_id, attempt.run_id)
-        notify_driver(resources, held, AnnounceResult(attempt.run_id, reference))
         # Each node looks for saved steps in its own replica, which could otherwise lag by a second.
         with resources.ledger.expedite_operations() if pieces else nullcontext():
             try:

@@ -103,8 +103,8 @@ class ExecuteRun(Request[ExecutionReply], frozen=True):
     is_forwarded: bool = False
     # Set if only the requester has approved so far. `snapshots` is then empty.
     delegation: Delegation | None = None
-    # Stands for the first probe: the node runs the job only if it would offer itself as unloaded.
-    is_tentative: bool = False
+    # Stands for the first probe: the node runs the job only if it offers itself up to this level.
+    level_max: Level | None = None
 
     def get_first_node(self, approver: str) -> NodeId:
         return NodeId(approver, self.node_indexes.get(approver, 0))

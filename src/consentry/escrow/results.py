@@ -18,7 +18,7 @@ from consentry.model.errors import (
     PermissionDeniedError,
     UnavailableError,
 )
-from consentry.protocol.issuing import check_holder, get_next_roster_key
+from consentry.protocol.issuing import check_holder, check_members, get_next_roster_key
 from consentry.protocol.releasing import ResultContent, authenticate_permits, get_fence_key
 from consentry.transport.interface import Peer
 from consentry.wire.consent import DeliveryEnd
@@ -174,5 +174,6 @@ class ResultSender:
             row_count=result.row_count,
             deleted_at=deletion.time if deletion else None,
         )
+        check_members(resources.member, resources.environment.roster, result.approvers)
         permits = authenticate_permits(resources.signer, permit_set, result.approvers)
         return result, await self._releases.check_release(content, peer.node, attempt, permits)

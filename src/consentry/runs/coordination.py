@@ -14,7 +14,7 @@ from consentry.consent.approval.changes import ChangeLog
 from consentry.consent.approval.decisions import get_decision_prefix
 from consentry.consent.approval.validity import find_local_decision
 from consentry.consent.contracts import Contracts
-from consentry.consent.messages import AnnounceResult, NotifyChange, Ping, ReportApprovals
+from consentry.consent.messages import NotifyChange, Ping, ReportApprovals
 from consentry.consent.permits.issued import IssuedPermits
 from consentry.consent.resources import Resources
 from consentry.escrow.messages import ReportWait
@@ -147,7 +147,6 @@ class Coordinator:
         resources.transport.register(TakeOverRuns, self._handle_takeover)
         resources.transport.register(NotifyChange, self._handle_change)
         resources.transport.register(ReportApprovals, self._handle_report)
-        resources.transport.register(AnnounceResult, self._handle_result)
         resources.transport.register(ReportWait, self._handle_wait_report)
         resources.ledger.add_listener(get_outcome_key(""), self._observe_outcome)
         resources.tasks.start(self._monitor_drivers())
@@ -343,11 +342,6 @@ class Coordinator:
     def _handle_wait_report(self, peer: Peer, report: ReportWait) -> None:
         if (driver := self.get_driver(report.run_id)) is not None:
             driver.accept_wait(peer.member, report)
-
-    def _handle_result(self, peer: Peer, hint: AnnounceResult) -> None:
-        driver = self.get_driver(hint.run_id)
-        if driver is not None and hint.result.escrow == peer.member:
-            driver.expect_result(hint.result)
 
     def _observe_outcome(self, record: Record) -> None:
         active = self._active.get(record.key.removeprefix(get_outcome_key("")))

@@ -84,7 +84,9 @@ class Fetch:
         wait_for_commit: Callable[[], Awaitable[None]],
         unavailable_members: set[str],
         reset_counts: Counter[NodeId],
+        has_escrow_majority: bool,
     ) -> None:
+        self._has_escrow_majority = has_escrow_majority  # Evidence for the first attempt only
         self._reset_counts = reset_counts
         self._unavailable_members = unavailable_members
         self._wait_for_commit = wait_for_commit
@@ -336,6 +338,9 @@ class Fetch:
 
         nodes = [NodeId(result.escrow, result.node_index)]
         nodes += [node for node in result.approvers if node.member in self._unavailable_members]
+        has_escrow_majority, self._has_escrow_majority = self._has_escrow_majority, False
+        if has_escrow_majority and len(nodes) == 1:
+            return nodes[0]
         return (await gather_or_cancel(map(check_member, nodes)))[0]
 
     async def _acquire_permits(self, held: HeldAttempt) -> None:
@@ -426,7 +431,7 @@ class Deliveries:
                 _check_refusal((latest := await wait).status)
                 if latest.result != result:
                     driver.expected_result = None
-                    raise ConflictError(f"run {run_id} has not committed its announced result")
+                    raise ConflictError(f"run {run_id} has not committed its expected result")
 
         if key in self._fetches or resources.ledger.get_local(key) is not None:
             # HTTP libraries and browsers repeat a GET by themselves when its connection breaks.
@@ -444,6 +449,7 @@ class Deliveries:
             wait_for_commit,
             self._unavailable_members,
             self._reset_counts,
+            driver is not None and driver.claim_majority_evidence(result),
         )
         try:
             await self._prefetch_first_chunk(fetch, report)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Sequence
 from functools import partial
 
@@ -52,6 +53,7 @@ from consentry.wire.views import RunStatus
 _DELEGATION_SECONDS = 2.0
 _CONGESTED_DELEGATION_SECONDS = 8.0
 _RESUMED_AGE_SECONDS = 60.0  # After a takeover or a restart, an older run is part of a backlog.
+_EVIDENCE_SECONDS = 1.0  # A waiting fetch needs a few iterations of a busy event loop.
 _MESSAGE_LENGTH_MAX = 2000
 
 _logger = logging.getLogger(__name__)
@@ -102,6 +104,7 @@ class Driver:
         # The result that will probably be committed. It is set only once.
         self.expected_result: ResultReference | None = None
         self.has_expected_result = asyncio.Event()
+        self._stored_at = -math.inf
         self._called_escrows: dict[str, None] = {}
         self._delegated_approvers: Sequence[str] = ()  # Those that an escrow is asking
         self._declined_escrows: dict[str, RefusedError] = {}
@@ -138,10 +141,11 @@ class Driver:
         if escrow in self._called_escrows and self.progress.state == "running":
             self.progress.waiting_for = {escrow: report.reason}
 
-    def expect_result(self, result: ResultReference) -> None:
-        if result.escrow in self._called_escrows and not self.has_expected_result.is_set():
-            self.expected_result = result
-            self.has_expected_result.set()
+    def claim_majority_evidence(self, result: ResultReference) -> bool:
+        """Return True at most once, if a majority of the escrow has just stored `result`."""
+        stored_at, self._stored_at = self._stored_at, -math.inf
+        age_seconds = asyncio.get_running_loop().time() - stored_at
+        return result == self.expected_result and age_seconds < _EVIDENCE_SECONDS
 
     async def drive_run(self) -> Outcome:
         resources = self._resources
@@ -153,7 +157,8 @@ class Driver:
         try:
             result = await wait_for_first([self._obtain_result(entry), self._watch_expiry(entry)])
             self.progress.add_event("ready")
-            self.expect_result(result)
+            self.expected_result = result
+            self.has_expected_result.set()
         except RefusedError as error:
             refusal = RefusedError(error.reason, error.member, str(error)[:_MESSAGE_LENGTH_MAX])
             self.progress.add_event("refused", error.member)
@@ -285,11 +290,12 @@ class Driver:
     async def _place_run(self, entry: SignedContract) -> Placement | None:
         """Return None if a tentative request to the first escrow can stand for its probe."""
         resources, run, escrows = self._resources, self.run, self._list_callable_escrows(entry)
+        place = partial(
+            place_run, resources, self._router.escrow_levels, entry, escrows, run.run_id
+        )
         if self._first_offer is not None and (first := self._first_offer[0]) in escrows:
             escrows.sort(key=first.__ne__)
-            return await place_run(
-                resources, entry, escrows, run.run_id, False, self._first_offer[1]
-            )
+            return await place(False, self._first_offer[1])
         queue_seconds = self.progress.stopwatch.get_timings().get("admission_queue", 0.0)
         age_seconds = resources.environment.get_time() - run.submitted_at - queue_seconds
         may_have_started = (
@@ -299,7 +305,7 @@ class Driver:
         )
         first_node = resources.transport.rank_nodes(escrows[0], ESCROW_AFFINITY)[0]
         if may_have_started or resources.transport.is_suspected(first_node):
-            return await place_run(resources, entry, escrows, run.run_id, may_have_started)
+            return await place(may_have_started)
         return None
 
     async def _rank_escrow_nodes(self, entry: SignedContract) -> list[NodeId]:
@@ -333,6 +339,10 @@ class Driver:
         rank_nodes = partial(self._router.rank_approver_nodes, affinity=str(nodes[0]))
         node_indexes = {name: rank_nodes(name)[0].index for name in unasked}
         node_indexes |= collector.node_indexes
+        level_max = None
+        if self._placement is None:
+            alternatives = {node.member for node in nodes} - {nodes[0].member}
+            level_max = self._router.escrow_levels.get_level_max(alternatives)
 
         async def execute_on_node(node: NodeId) -> ExecutionReply:
             escrow = node.member
@@ -350,7 +360,7 @@ class Driver:
                 node_indexes,
                 self._resources.environment.node.index,
                 delegation=delegation,
-                is_tentative=self._placement is None,
+                level_max=level_max,
             )
             try:
                 reply = await transport.call(node, request, EXECUTION_TIMEOUT_SECONDS)
@@ -362,7 +372,7 @@ class Driver:
             except ConsentryError as error:
                 self._retries.record_error(node, error)
                 raise
-            if request.is_tentative and reply.offer is not None:
+            if level_max is not None and reply.offer is not None:
                 self._first_offer = escrow, reply.offer
             self._retries.record_reply(node, reply)
             self._router.unreachable_peers.record_failure(
@@ -381,6 +391,8 @@ class Driver:
         if self._placement is None and reply.offer is not None:
             return await self._execute(entry, delegation)
         self.progress.escrow_timings = reply.timings
+        if reply.timings:  # A reply that repeats an earlier job's result has none.
+            self._stored_at = asyncio.get_running_loop().time()
         if "permits" in reply.timings:
             self.progress.queue_entry.report_permit_delay(reply.timings["permits"])
         return reply

@@ -11,12 +11,12 @@ from consentry.consent.resources import Resources
 from consentry.escrow.messages import Level, Offer, ProbeEscrow, create_probe
 from consentry.model.errors import ConsentryError
 from consentry.model.identity import NodeId
+from consentry.runs.escrow_levels import PROBE_COUNT_MAX, EscrowLevels
 from consentry.runs.routing import ESCROW_AFFINITY
 from consentry.transport.hedging import call_member
 from consentry.transport.interface import Transport
 
 _PROBE_TIMEOUT_SECONDS = 1.5
-_PROBE_COUNT_MAX = 3
 
 
 @dataclass(frozen=True, slots=True)
@@ -36,6 +36,7 @@ def rank_escrow_nodes(
 
 async def place_run(
     resources: Resources,
+    levels: EscrowLevels,
     entry: SignedContract,
     escrows: Sequence[str],
     run_id: str,
@@ -54,12 +55,14 @@ async def place_run(
     digest = zlib.crc32(run_id.encode())
     offers = {first: first_offer or await _probe_escrow(resources, first, probe)}
     start = digest // 2 % max(len(others), 1)
-    for name in (others[start:] + others[:start])[: _PROBE_COUNT_MAX - 1]:
+    for name in (others[start:] + others[:start])[: PROBE_COUNT_MAX - 1]:
         level = min(map(_get_level, offers.values()))
         threshold = Level.BUSY if len(offers) == 1 else Level.SATURATED
         if level is Level.HAS_RUN or not (may_have_started or level >= threshold):
             break
-        offers[name] = await _probe_escrow(resources, name, probe)
+        offers[name] = offer = await _probe_escrow(resources, name, probe)
+        if offer is not None:
+            levels.record_level(name, offer.level)
     # Busy escrows share the runs for which their levels are equal.
     is_reversed = digest % 2 and Level.BUSY <= _get_level(offers[first]) <= Level.FULL
     names = reversed(offers) if is_reversed else offers

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 from consentry.consent.resources import Resources
 from consentry.model.identity import NodeId
+from consentry.runs.escrow_levels import EscrowLevels
 from consentry.runs.unreachable_peers import UnreachablePeerCache
 from consentry.transport.hedging import hedge
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Request, ResponseT
@@ -26,6 +27,7 @@ class Router:
         self._busy_until: dict[str, float] = {}
         self._loaded_until = 0.0
         self.unreachable_peers = UnreachablePeerCache()
+        self.escrow_levels = EscrowLevels()
         self._is_rule_approval: dict[str, bool] = {}  # By approver
 
     def report_answer(self, member: str, *, is_rule_approval: bool) -> None:

@@ -6,8 +6,9 @@ from dataclasses import replace
 import msgspec
 import pytest
 
-from consentry.consent.messages import AnnounceResult, PermitGrant, RequestPermit
+from consentry.consent.messages import PermitGrant, RequestPermit
 from consentry.consent.permits.issuer import Permits
+from consentry.escrow.history import RunHistory
 from consentry.escrow.messages import ExecuteRun
 from consentry.transport.hedging import call_member
 from consentry.wire.contract import ReuseDraft
@@ -72,15 +73,24 @@ def test_node_with_a_stale_policy_reads_the_current_one_before_it_refuses(monkey
     run_simulation(run_scenario())
 
 
+def expect_stored_result(world, status):
+    """Put the driver in the state of one that has a reply of `ESCROW`, and loses the commit."""
+    (escrow,), (gateway,) = map(world.list_machines, (ESCROW, REQUESTER))
+    history = RunHistory(escrow.services._resources, REQUESTER, status.contract_id, status.run_id)
+    driver = gateway.services.deliveries._coordinator.get_driver(status.run_id)
+    driver.expected_result = history.get_result()
+    driver.has_expected_result.set()
+
+
 async def fetch_uncommitted_result(seed):
-    """An owner ceases to trust the escrow that announced a result, and the other one commits."""
+    """An owner ceases to trust the escrow of a driver's result, and the other one commits."""
     async with start_workload(seed) as workload:
         world, analyst = workload.world, Analyst(workload.world, REQUESTER)
-        announced = asyncio.Event()
+        computed = asyncio.Event()
 
         def get_extra_delay(source, destination, request, is_reply):
-            if isinstance(request, AnnounceResult) and is_reply:
-                announced.set()
+            if isinstance(request, ExecuteRun) and is_reply:
+                computed.set()
             if isinstance(request, RequestPermit) and request.attempt.kind == "delivery":
                 world.counts["permit requests for the first result"] += (
                     request.attempt.escrow == ESCROW
@@ -93,7 +103,8 @@ async def fetch_uncommitted_result(seed):
 
         world.network.get_extra_delay = get_extra_delay
         await analyst.submit(workload.create_draft(escrows=(ESCROW, OWNERS[1])))
-        await announced.wait()
+        await computed.wait()
+        expect_stored_result(world, analyst.status)
         await workload.officers[OWNERS[0]].apply_policy(
             replace(INITIAL_POLICY, trusted_escrows=(OWNERS[1],))
         )

@@ -7,6 +7,7 @@ import pytest
 
 from consentry.escrow.messages import Level, Offer
 from consentry.runs import placement
+from consentry.runs.escrow_levels import EscrowLevels
 
 ESCROWS = ["first", "second", "third", "fourth"]
 
@@ -30,7 +31,9 @@ def test_driver_probes_until_a_machine_has_spare_cpu_time(monkeypatch, levels, c
 
     monkeypatch.setattr(placement, "_probe_escrow", probe_escrow)
     entry = SimpleNamespace(contract_id="id", contract=SimpleNamespace(approvers=(), reuse=None))
-    chosen = asyncio.run(placement.place_run(None, entry, ESCROWS, "bank_01.run", False))
+    chosen = asyncio.run(
+        placement.place_run(None, EscrowLevels(), entry, ESCROWS, "bank_01.run", False)
+    )
     assert probed[0] == "first"
     assert len(set(probed)) == len(levels)
     assert chosen.node.member == probed[chosen_index]

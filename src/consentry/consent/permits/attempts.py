@@ -23,6 +23,7 @@ from consentry.consent.messages import (
     ProposeAttempt,
     ReadOutcome,
     ReportApprovals,
+    RequestKey,
     RequestPermit,
     ReturnPermits,
     StopAttempts,
@@ -70,9 +71,12 @@ class HeldAttempt:
     stop: Callable[[], Awaitable[None]]  # Returns once this node moves no more of its bytes
     grants: dict[str, PermitGrant] = field(default_factory=dict)
     permits: dict[str, Permit] = field(default_factory=dict)  # Of `grants`
-    driver: NodeId | None = None  # Known if the run's approvals were delegated
     # `ReadOutcome` requests in flight. `stop` must reset their connections.
     unanswered: Counter[NodeId] = field(default_factory=Counter)
+    # Prefetched keys, with the loop time until which each may be used
+    request_keys: dict[NodeId, tuple[float, asyncio.Future[RequestKey]]] = field(
+        default_factory=dict
+    )
     removed: asyncio.Event = field(default_factory=asyncio.Event)
 
     @property
@@ -88,11 +92,6 @@ class HeldAttempt:
             owner: get_permitted_snapshots(self.attempt, owner, self.permits[owner])
             for owner in owners
         }
-
-
-def notify_driver(resources: Resources, held: HeldAttempt, hint: Request[None]) -> None:
-    if held.driver is not None:
-        resources.send_hint(held.driver, hint)
 
 
 class Attempts:
@@ -162,8 +161,8 @@ class Attempts:
                 held.approvers[member] = NodeId(member, grant.approval.node_index)
 
         await self._ask_approvers(held, list(held.approvers.values()), propose_to_approver)
-        held.driver = NodeId(requester, delegation.driver_index)
-        notify_driver(resources, held, ReportApprovals(held.attempt.run_id, replies))
+        driver = NodeId(requester, delegation.driver_index)
+        resources.send_hint(driver, ReportApprovals(held.attempt.run_id, replies))
 
     async def confirm_preconditions(self, held: HeldAttempt, timeout_seconds: float) -> None:
         """Exchange each provisional permit for a final one, or raise the first refusal."""

@@ -9,7 +9,7 @@ from consentry.consent.messages import InputRequest, ReleaseRequest
 from consentry.consent.permits.attempts import Attempts, MemberUnavailableError
 from consentry.consent.resources import Resources
 from consentry.escrow.attempts import Execution
-from consentry.escrow.fetch.encrypted_requests import encrypt_request
+from consentry.escrow.fetch.encrypted_requests import encrypt_request, prefetch_request_keys
 from consentry.escrow.fetch.join_keys import KeySender, KeySet
 from consentry.escrow.fetch.part_ranges import (
     OwnerEstimate,
@@ -132,6 +132,7 @@ class InputFetcher:
 
     async def log_key_checks(self, joins: Sequence[LocalJoin]) -> None:
         if joins:
+            prefetch_request_keys(self._resources.transport, self.execution.held, self._parts)
             await self._key_sender.log_checks(self.execution, joins)
 
     async def stage_small_inputs(
@@ -249,7 +250,7 @@ class InputFetcher:
             request: ReleaseRequest, node: NodeId, stalled: asyncio.Event
         ) -> StagedStream:
             if self._follows_key_check:
-                payload = await encrypt_request(transport, node, request, stalled)
+                payload = await encrypt_request(transport, execution.held, node, request, stalled)
             else:
                 payload = encode(request)
             pull = partial(execution.workspace.pull, node, payload, len(inputs), is_large, stalled)

@@ -91,7 +91,8 @@ class BucketLoader:
         node: NodeId,
         stalled: asyncio.Event,
     ) -> StagedStream:
-        payload = await encrypt_request(self._resources.transport, node, request, stalled)
+        transport, held = self._resources.transport, self._execution.held
+        payload = await encrypt_request(transport, held, node, request, stalled)
         stream = await self._execution.workspace.pull(node, payload, bucket_count, True, stalled)
         if stream.estimates:
             raise UnavailableError(f"{node} sent an estimate instead of buckets")
