@@ -4,7 +4,7 @@ import re
 import sys
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager
-from functools import cache
+from functools import cache, lru_cache
 from typing import Any
 
 import duckdb
@@ -114,7 +114,7 @@ def evaluate_expression(sql: str, values: Mapping[str, Any]) -> Any:
 
 
 def _get_parameter_names(sql: str) -> set[str]:
-    return set(get_connection().extract_statements(sql)[0].named_parameters)
+    return set(get_connection().extract_statements(sql)[0].named_parameters if "$" in sql else ())
 
 
 @contextmanager
@@ -137,6 +137,7 @@ def declare_tables(tables: Mapping[tuple[str, str], Iterable[Column]]) -> Iterat
         _fetch_rows("ROLLBACK")
 
 
+@lru_cache(maxsize=1024)
 def normalize_type(type_name: str) -> str:
     """Return DuckDB's spelling of a type. Text from another member never reaches SQL otherwise."""
     try:

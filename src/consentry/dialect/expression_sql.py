@@ -4,6 +4,8 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from functools import lru_cache
 
+from msgspec.structs import replace
+
 from consentry.dialect.bound_plans import convert_plan
 from consentry.dialect.database import SqlError, bind_query, format_identifier
 from consentry.ir.expressions import (
@@ -12,15 +14,18 @@ from consentry.ir.expressions import (
     UNKNOWN_TYPE_PREFIX,
     Expression,
     UnsupportedError,
+    has_exact_equality,
+    is_comparison,
     iter_subexpressions,
-    renumber_columns,
     restore_normalizations,
+    transform_expression,
 )
 from consentry.ir.relations import Aggregate, Project, Window
 
 _INFIX_KEYWORDS = {"~~": "LIKE", "!~~": "NOT LIKE", "~~*": "ILIKE", "!~~*": "NOT ILIKE"}
 _NUMERIC_TYPE_SUFFIXES = ("INT", "INTEGER", "FLOAT", "DOUBLE")
 _EXACT_NUMBER_LENGTH_MAX = 38  # DuckDB can read a longer number as a DOUBLE
+_CACHE_SIZE = 32_768  # Above what one statement can need, since each is written repeatedly
 
 
 def format_expression(
@@ -40,10 +45,7 @@ def format_expression(
         return _fill_template(expression.name, operands)
     if _is_literal(expression):  # A VALUES list has too many to bind each
         return _Formatter(get_column_sql, has_all_casts=True).format(expression)
-    indexes: dict[int, int] = {}
-    has_all_casts = _choose_casts(
-        renumber_columns(expression, lambda index: indexes.setdefault(index, len(indexes)))
-    )
+    has_all_casts = _choose_casts(expression)
     if has_all_casts is None:
         raise UnsupportedError(f"{expression.kind} {expression.name!r} has no verified SQL form")
     return _Formatter(get_column_sql, has_all_casts, is_readable=is_readable).format(expression)
@@ -68,9 +70,37 @@ def _is_literal(expression: Expression) -> bool:
     )
 
 
-@lru_cache(maxsize=32_768)  # Above what one statement can need, since each is written repeatedly
+@lru_cache(maxsize=_CACHE_SIZE)
 def _choose_casts(expression: Expression) -> bool | None:
     """Return whether implicit casts must be written, or None if no text binds to `expression`."""
+    if _is_plain_comparison(expression):
+        return False
+    indexes: dict[int, int] = {}
+    names: dict[str, str] = {}
+
+    def renumber(item: Expression) -> Expression | None:
+        if item.kind == "parameter":
+            return replace(item, name=names.setdefault(item.name, f"p{len(names)}"))
+        if item.kind == "column":
+            return replace(item, index=indexes.setdefault(item.index, len(indexes)))
+        return None
+
+    return _verify_casts(transform_expression(expression, renumber))
+
+
+def _is_plain_comparison(expression: Expression) -> bool:
+    """Return whether a column is compared with text, or with a column or parameter of its type."""
+    if not is_comparison(expression):
+        return False
+    left, right = expression.children
+    literal = right.children[0] if (right.kind, right.name) == ("cast", "CAST") else right
+    is_text = (literal.kind, literal.type) == ("constant", "VARCHAR")
+    is_exact = left.type == right.type and has_exact_equality(left.type)
+    return is_exact and left.kind == "column" and (is_text or right.kind in ("column", "parameter"))
+
+
+@lru_cache(maxsize=_CACHE_SIZE)
+def _verify_casts(expression: Expression) -> bool | None:
     parts = list(iter_subexpressions(expression))
     if any(part.kind == "opaque" or UNKNOWN_TYPE_PREFIX in part.type for part in parts):
         return None

@@ -1,6 +1,6 @@
 """Traversal and construction of DuckDB's serialized syntax trees."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from functools import lru_cache
 from typing import Any
 
@@ -14,7 +14,7 @@ _CONTAINER_TYPES = (dict, list)
 
 def iter_nodes(root: Any, is_boundary: Callable[[Json], bool] | None = None) -> Iterator[Json]:
     """Yield every JSON object under `root` in preorder, without descending below a boundary."""
-    stack = [root]
+    stack = [root] if isinstance(root, _CONTAINER_TYPES) else []
     while stack:
         value = stack.pop()
         if isinstance(value, dict):
@@ -22,8 +22,6 @@ def iter_nodes(root: Any, is_boundary: Callable[[Json], bool] | None = None) -> 
             if is_boundary is not None and is_boundary(value):
                 continue
             value = value.values()
-        elif not isinstance(value, list):
-            continue
         for item in reversed(value):
             if item and isinstance(item, _CONTAINER_TYPES):
                 stack.append(item)
@@ -39,7 +37,10 @@ def replace_nodes(root: Any, replacements: Replacements) -> Any:
         return [replace_nodes(item, replacements) for item in root]
     if not isinstance(root, dict):
         return root
-    copy = {key: replace_nodes(value, replacements) for key, value in root.items()}
+    copy = {
+        key: replace_nodes(value, replacements) if isinstance(value, _CONTAINER_TYPES) else value
+        for key, value in root.items()
+    }
     return replacements[id(root)](copy) if id(root) in replacements else copy
 
 
@@ -108,11 +109,11 @@ def iter_conjuncts(expression: Json | None) -> Iterator[Json]:
         yield expression
 
 
-def get_cte_names(root: Json) -> list[str]:
-    """Return the lower-case names of the CTEs at every level."""
+def get_cte_names(nodes: Iterable[Json]) -> list[str]:
+    """Return the lower-case names of the CTEs that `nodes` define."""
     return [
         entry["key"].lower()
-        for node in iter_nodes(root)
+        for node in nodes
         if "cte_map" in node
         for entry in node["cte_map"]["map"]
     ]

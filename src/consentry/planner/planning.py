@@ -8,11 +8,11 @@ return wrong rows, it is generated from its relations.
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, replace
+from functools import cached_property
 
 from msgspec import structs
 
 from consentry.dialect.database import format_identifier
-from consentry.dialect.syntax import iter_nodes
 from consentry.ir.expressions import UnsupportedError
 from consentry.ir.plan import (
     TOP_N_COMMENT,
@@ -94,11 +94,11 @@ class Draft:
         """`generated_root` is None if the query runs as it was written."""
         traits = SqlTraits() if generated_root is None else find_traits(generated_root)
         # Unlike a relation, the bound plan also has the joins of steps and of an opaque query.
-        nodes = iter_nodes(self.query.bound.plan)
+        nodes = self.query.bound.plan_nodes
         is_positional = any(node.get("type") == "LOGICAL_POSITIONAL_JOIN" for node in nodes)
         return structs.replace(traits, has_positional_join=is_positional)
 
-    @property
+    @cached_property
     def can_be_generated(self) -> bool:
         column_count = len(self.query.bound.columns)
         return self.has_generated_steps and can_format_relation(self.root, column_count)
@@ -197,7 +197,8 @@ class Planner:
         self._aggregated_names = {item.scan: item.fragment.name for item in aggregations.values()}
         self.aggregated_drafts = [_apply_aggregations(draft, aggregations) for draft in self.drafts]
         scans = list_scans(*(r for d in self.aggregated_drafts for r in (d.root, *d.checks)))
-        demands = _trace_drafts(self.aggregated_drafts)
+        is_changed = aggregations or any(draft.check for draft in self.drafts)
+        demands = _trace_drafts(self.aggregated_drafts) if is_changed else self.demands
         self.scan_fragments = ScanFragments(
             ((scan, demands[scan]) for scan in scans), first_index=len(aggregations)
         )
@@ -247,10 +248,13 @@ class Planner:
         root = unshare_scans(rewrite_relations(draft.root, store_step))
         columns = draft.query.bound.columns
         is_generated = draft.is_generated
-        if draft.can_be_generated:
-            unfiltered, root = root, filter_small_groups(root)
-            is_generated |= root is not unfiltered or bool(list_iterated_reads(root))
-            is_generated |= needs_sign_columns(root, len(columns))
+        filtered = filter_small_groups(root)
+        if (
+            filtered is not root
+            or list_iterated_reads(root)
+            or needs_sign_columns(root, len(columns))
+        ) and draft.can_be_generated:  # That test binds every expression, so it comes last.
+            root, is_generated = filtered, True
         if is_generated:
             sql = format_relation(root, [column.name for column in columns], format_scan)
         else:

@@ -155,7 +155,11 @@ class _Tracer:
         self._returned_uses[relation] = columns
 
     def _require(self, relation: Relation, expressions: Iterable[Expression], uses: Uses) -> None:
-        self._require_joined([relation], expressions, uses)
+        for expression in expressions:
+            if expression.kind == "column":
+                self._require_indexes(relation, [expression.index], uses)
+            else:
+                self._require_joined([relation], [expression], uses)
 
     def _require_joined(
         self, inputs: Sequence[Relation], expressions: Iterable[Expression], uses: Uses

@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import AbstractContextManager, contextmanager
 from dataclasses import dataclass
 
@@ -53,6 +53,7 @@ class BoundStatement:
     tables: list[TableSchema]  # One per table reference
     conjunct_counts: list[int]  # How often the binder emitted each conjunct
     plan: Json
+    plan_nodes: list[Json]
     form: BindingForm
     is_value_dependent: bool  # `root` is opaque only because `plan` may not be the one that runs
 
@@ -98,8 +99,9 @@ def bind_statement(
             is_value_dependent = form.depends_on_probes()
     except SqlError as error:
         raise _locate_error(error, sql, schemas) from None
-    check_bound_plan(plan)
-    markers = Counter(_iter_markers(plan))
+    nodes = list(iter_nodes(plan))
+    check_bound_plan(nodes)
+    markers = Counter(_iter_markers(nodes))
     try:
         statement.parameters.check_samples_are_visible(sample_sites, markers)
         root = convert_plan(plan, tables)
@@ -115,16 +117,18 @@ def bind_statement(
         column if UNKNOWN_TYPE_PREFIX in type_name else Column(column.name, type_name)
         for column, type_name in zip(columns, root.types, strict=True)
     )
-    for node in iter_nodes(plan):  # COLUMNS(...) expands to several terms of one filter
+    for node in nodes:  # COLUMNS(...) expands to several terms of one filter
         if node.get("type") == "LOGICAL_FILTER":
-            counts = Counter(_iter_markers(node["expressions"]))
+            counts = Counter(_iter_markers(iter_nodes(node["expressions"])))
             markers.subtract({marker: count - 1 for marker, count in counts.items()})
     conjunct_counts = [markers[f"{CONJUNCT_PREFIX}{i}"] for i in range(len(statement.conjuncts))]
-    return BoundStatement(root, columns, tables, conjunct_counts, plan, form, is_value_dependent)
+    return BoundStatement(
+        root, columns, tables, conjunct_counts, plan, nodes, form, is_value_dependent
+    )
 
 
-def _iter_markers(plan: Json | list[Json]) -> Iterator[str]:
-    for node in iter_nodes(plan):
+def _iter_markers(nodes: Iterable[Json]) -> Iterator[str]:
+    for node in nodes:
         if isinstance(value := node.get("value"), str) and value.startswith(RESERVED_PREFIX):
             yield value
 

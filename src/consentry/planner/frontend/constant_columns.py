@@ -5,7 +5,7 @@ from contextlib import suppress
 
 from consentry.dialect.bound_plans import convert_plan
 from consentry.dialect.database import Json
-from consentry.dialect.syntax import iter_nodes, replace_nodes
+from consentry.dialect.syntax import replace_nodes
 from consentry.ir.expressions import (
     Expression,
     UnsupportedError,
@@ -42,7 +42,7 @@ def iter_constant_column_casts(bound: BoundStatement) -> Iterator[tuple[Expressi
     sql = bound.form.sql.encode()
     implicit_casts = [
         id(node)
-        for node in iter_nodes(bound.plan)
+        for node in bound.plan_nodes
         if node.get("qname", {}).get("path", [""])[-1] == "__cast"
         and node["children"][0].get("return_type", {}).get("id") == "VARCHAR"
         and node["children"][0]["expression_class"] == "BOUND_REF"

@@ -30,7 +30,7 @@ def _check_syntax(sql: str) -> None:
     root = parse_select(sql)
     if join := find_right_asof_join(root):
         raise SqlError("a postcondition cannot use an ASOF RIGHT or FULL JOIN", get_position(join))
-    table_names = [RESULT_TABLE, *get_cte_names(root)]
+    table_names = [RESULT_TABLE, *get_cte_names(iter_nodes(root))]
     for node in iter_nodes(root):
         if node.get("class") == "PARAMETER":
             raise SqlError("a postcondition cannot use parameters", get_position(node))
@@ -48,7 +48,7 @@ def _check_binding(name: str, sql: str, result_columns: tuple[Column, ...]) -> N
     names = deduplicate_names([column.name for column in result_columns])
     columns = list(map(Column, names, (column.type for column in result_columns)))
     with declare_tables({("main", RESULT_TABLE): columns}):
-        check_bound_plan(bind_query(sql))
+        check_bound_plan(iter_nodes(bind_query(sql)))
         types = [column.type for column in describe_query(sql)]
     if types != ["BOOLEAN"]:
         raise SqlError(f"expected one BOOLEAN column, found {', '.join(types)}")

@@ -5,9 +5,9 @@ it, tests it for equality with other constants, and tests whether its casts succ
 is accepted if it occurs only as such an operand, under casts that succeed for its whole kind.
 """
 
-import re
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
+from itertools import accumulate
 
 import msgspec
 
@@ -53,7 +53,7 @@ def list_constants(query: AnalyzedQuery) -> set[str]:
     """Return the constants of `query` as the planner writes them, without quotes and signs."""
     return {
         strip_casts(convert_expression(node, ())).name.removeprefix("-").strip("'")
-        for node in iter_nodes(query.bound.plan)
+        for node in query.bound.plan_nodes
         if node.get("expression_class") == "BOUND_CONSTANT"
     }
 
@@ -68,7 +68,8 @@ def _iter_unmatched(
     sql_bytes, tree_bytes = sql.encode(), msgspec.json.encode(tree)
     for sentinel in sentinels:
         pattern = sentinel.encode()
-        offsets = {match.start() for match in re.finditer(re.escape(pattern), sql_bytes)}
+        lengths = (len(piece) + len(pattern) for piece in sql_bytes.split(pattern)[:-1])
+        offsets = {end - len(pattern) for end in accumulate(lengths)}
         matched = [{o for span in item for o in offsets if o in span} for item in spans[sentinel]]
         is_exact = all(matched) and set().union(*matched) == offsets
         if not is_exact or tree_bytes.count(pattern) != len(matched):

@@ -40,9 +40,10 @@ TableKey = tuple[str | None, str]  # (owner, table); the owner is None for `alli
 
 def find_table_reads(root: Json) -> list[tuple[Json, TableKey]]:
     """Return every reference to a member's table, in the order of the syntax tree."""
-    cte_names = get_cte_names(root)
+    nodes = list(iter_nodes(root))
+    cte_names = get_cte_names(nodes)
     reads: list[tuple[Json, TableKey]] = []
-    for node in iter_nodes(root):
+    for node in nodes:
         if node.get("type") != "BASE_TABLE":
             continue
         *schemas, table = (part.lower() for part in node["qualified_name"]["path"])
@@ -143,14 +144,14 @@ def create_statement(
     """
     rewrite_bitstring_counts(root)
     rewrite_nulls_last_calls(root)
-    reads = find_table_reads(root)
-    qualified_columns = _find_qualified_columns(root, reads)
-    system_calls = _find_system_date_calls(root)
+    reads, nodes = find_table_reads(root), list(iter_nodes(root))
+    qualified_columns = _find_qualified_columns(nodes, reads)
+    system_calls = _find_system_date_calls(nodes)
     renamed_ids = set(map(id, qualified_columns + system_calls))
-    _pin_column_names(root, _find_renamable_ids(root, reads) | renamed_ids)
+    _pin_column_names(nodes, _find_renamable_ids(nodes, reads) | renamed_ids)
     for call in system_calls:
         call.update(catalog="", schema="", qualified_name={"path": [call["function_name"]]})
-    _assign_aliases(root, reads, qualified_columns, column_names)
+    _assign_aliases(nodes, reads, qualified_columns, column_names)
     rewrite_empty_list_tests(root, parameter_types)
     _share_grouping_subqueries(root)
     reads = list({id(node): (node, key) for node, key in find_table_reads(root)}.values())
@@ -158,11 +159,11 @@ def create_statement(
     return Statement(root, reads, conjuncts, ParameterUses(root, parameter_types))
 
 
-def _find_system_date_calls(root: Json) -> list[Json]:
+def _find_system_date_calls(nodes: list[Json]) -> list[Json]:
     """A call such as `system.date_trunc` would bypass the macro that corrects it in workers."""
     return [
         node
-        for node in iter_nodes(root)
+        for node in nodes
         if node.get("function_name", "").lower().startswith("date")
         and ".".join(node["qualified_name"]["path"][:-1]).lower() in ("system", "system.main")
     ]
@@ -197,32 +198,32 @@ def _list_star_columns(node: Json) -> list[Json]:
     return [*node.get("qualified_exclude_list", ()), *renamed]
 
 
-def _find_qualified_columns(root: Json, reads: list[tuple[Json, TableKey]]) -> list[Json]:
+def _find_qualified_columns(nodes: list[Json], reads: list[tuple[Json, TableKey]]) -> list[Json]:
     """Return the column references that start with the schema and name of an unaliased table."""
     names = _list_unaliased_names(reads)
     return [
         node
-        for node in iter_nodes(root)
+        for node in nodes
         if node.get("class") == "COLUMN_REF"
         and len(node["column_names"]) > 2
         and _get_qualifier(node["column_names"]) in names
     ]
 
 
-def _find_renamable_ids(root: Json, reads: list[tuple[Json, TableKey]]) -> set[int]:
+def _find_renamable_ids(nodes: list[Json], reads: list[tuple[Json, TableKey]]) -> set[int]:
     """Identify the columns and stars that are qualified by the bare name of an unaliased table."""
     tables = {table for node, (_, table) in reads if not node["alias"]}
     return {
         id(node)
-        for node in iter_nodes(root)
+        for node in nodes
         for name in (*node.get("column_names", ())[:-1], node.get("relation_name", ""))
         if name.lower() in tables
     }
 
 
-def _pin_column_names(root: Json, qualified_column_ids: set[int]) -> None:
+def _pin_column_names(nodes: list[Json], qualified_column_ids: set[int]) -> None:
     """Alias each select item whose default name, its own text, a later rewrite would change."""
-    for node in iter_nodes(root):
+    for node in nodes:
         for item in list_named_items(node):
             if item["alias"] or item["class"] == "COLUMN_REF":
                 continue
@@ -245,7 +246,7 @@ def _is_qualified_count(node: Json) -> bool:
 
 
 def _assign_aliases(
-    root: Json,
+    nodes: list[Json],
     reads: list[tuple[Json, TableKey]],
     qualified_columns: list[Json],
     column_names: Collection[str],
@@ -253,16 +254,14 @@ def _assign_aliases(
     """Give each table reference an alias, since a subquery cannot have a schema-qualified name."""
     # A table keeps its bare name unless a qualified column or a join could then be misresolved.
     schema_counts = Counter(table for _, table in {key for node, key in reads if not node["alias"]})
-    other_names = {
-        node["alias"].lower() for node in iter_nodes(root) if "sample" in node and "alias" in node
-    }
-    other_names.update(get_cte_names(root))
+    other_names = {node["alias"].lower() for node in nodes if "sample" in node and "alias" in node}
+    other_names.update(get_cte_names(nodes))
     ambiguous_tables = {
         table
         for node in qualified_columns
         if schema_counts[table := node["column_names"][1].lower()] > 1 or table in other_names
     }
-    for node in iter_nodes(root):
+    for node in nodes:
         if node.get("from_table") and node["from_table"]["type"] == "JOIN":
             tables = Counter(
                 item["table_name"].lower()
@@ -282,14 +281,14 @@ def _assign_aliases(
     if renamed:
         aliases = {
             name.lower()
-            for node in iter_nodes(root)
+            for node in nodes
             for name in (node.get("class") and [node["alias"]]) or node.get("column_name_alias", ())
         }
-        _rename_qualifiers(root, {}, renamed, aliases.union(column_names))
+        _rename_qualifiers(nodes[0], {}, renamed, aliases.union(column_names))
     unaliased_names = _list_unaliased_names(reads)
     for node, _ in reads:
         node["alias"] = node["alias"] or get_alias(node["qualified_name"]["path"])
-    for column in (item for node in iter_nodes(root) for item in _list_star_columns(node)):
+    for column in (item for node in nodes for item in _list_star_columns(node)):
         if _get_qualifier(path := (column["schema"], column["table"])) in unaliased_names:
             column.update(schema="", table=get_alias(path))
     for node in qualified_columns:

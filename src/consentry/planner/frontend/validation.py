@@ -1,6 +1,7 @@
 """Parses a statement, and refuses what is not a bounded, deterministic SELECT."""
 
 import re
+from collections.abc import Iterable
 from typing import Any
 
 from consentry.dialect.database import RESERVED_PREFIX, Json, SqlError, parse_statements
@@ -54,11 +55,12 @@ def parse_select(sql: str) -> Json:
         raise SqlError(f"expected one SELECT statement, found {len(statements)}")
     root = statements[0]
     _check_tree(root)
-    for name in get_cte_names(root):
+    nodes = list(iter_nodes(root))
+    for name in get_cte_names(nodes):
         if _RELATION_NAME.fullmatch(name):
             raise SqlError(f"the CTE name {name!r} is reserved")
     operation_count = 0
-    for node in iter_nodes(root):
+    for node in nodes:
         operation_count += node.get("class") in _OPERATION_CLASSES
         if problem := _find_problem(node):
             raise SqlError(problem, get_position(node))
@@ -75,9 +77,9 @@ def get_position(node: Json) -> int | None:
     return position if position < SQL_BYTES_MAX else None
 
 
-def check_bound_plan(plan: Json) -> None:
+def check_bound_plan(nodes: Iterable[Json]) -> None:
     """Refuse volatile functions and table functions that a macro or a view expanded to."""
-    for node in iter_nodes(plan):
+    for node in nodes:
         if "qname" not in node:
             continue
         name = node["qname"]["path"][-1]
