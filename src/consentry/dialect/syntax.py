@@ -14,7 +14,7 @@ _CONTAINER_TYPES = (dict, list)
 
 def iter_nodes(root: Any, is_boundary: Callable[[Json], bool] | None = None) -> Iterator[Json]:
     """Yield every JSON object under `root` in preorder, without descending below a boundary."""
-    stack = [root] if isinstance(root, _CONTAINER_TYPES) else []
+    stack: list[Any] = [root] if isinstance(root, _CONTAINER_TYPES) else []
     while stack:
         value = stack.pop()
         if isinstance(value, dict):
