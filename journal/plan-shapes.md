@@ -37,6 +37,9 @@ one run and includes the changes above it. Times are noisy, and the last two row
 Most shapes occur only once or twice in such a run. In a count over the 40-bank workload, successive waves of about 4,400 plans have
 1,946, 752 and 491 new pairs of member and shape. The first wave therefore cannot reach a few percent while each member plans for itself.
 
+In one run each of `small-cost`, literals added 43% before and 13% after. Of the latter run's two passes with literals, the first planned every shape
+and cost 1.35 s per analysis, and the second 0.79 s. Those with parameters cost 0.96 and 0.94 s, so the noise is as large as that 13%.
+
 ## What failed
 
 | Idea | Result |
