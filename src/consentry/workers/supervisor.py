@@ -6,12 +6,12 @@ for an interrupt only between vectors.
 
 import asyncio
 import io
+import math
 import os
 import shutil
 from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
-from functools import cache
 
 from consentry.model.errors import ConsentryError, DiskWriteError
 from consentry.runtime.interruption import allow_interruption
@@ -21,6 +21,9 @@ from consentry.workers.handle import Worker
 from consentry.workers.messages import LimitError, MemoryLimitError
 
 _CHECK_INTERVAL_SECONDS = 0.05
+# A trusted worker that has used less CPU time since its last check is measured less often.
+_CHECK_CPU_SECONDS = _CHECK_INTERVAL_SECONDS / 2
+_STARVED_CHECK_INTERVAL_SECONDS = 1.0
 _SHORT_ACTIVITY_SECONDS = 0.5  # Too short to fill the memory and then spill much
 # A large job is stopped this far above the reserve, so that it never leaves small ones no space.
 _LARGE_JOB_MARGIN_BYTES = 512 << 20
@@ -51,6 +54,8 @@ class _Entry:
     interrupt: Callable[[Exception], None]
     initial_cpu_seconds: float | None = None  # Of the worker, at the first check
     cpu_seconds: float = 0.0
+    checked_at: float = -math.inf
+    checked_cpu_seconds: float = 0.0
 
 
 def format_size(byte_count: int) -> str:
@@ -100,8 +105,9 @@ class Supervisor:
             return
         loop = asyncio.get_running_loop()
         self._timer = loop.call_later(_CHECK_INTERVAL_SECONDS, self._check_activities)
-        get_free_bytes = cache(lambda: shutil.disk_usage(self._config.directory).free)
         for activity, entry in list(self._entries.items()):
+            if not _claim_check(entry, activity.worker, loop.time()):
+                continue
             worker, disk_bytes = activity.worker, _count_file_bytes(activity)
             if worker is not None:
                 if loop.time() - entry.started_at > _SHORT_ACTIVITY_SECONDS:
@@ -112,13 +118,16 @@ class Supervisor:
                 error = MemoryLimitError("the memory limit")
             elif worker is not None and _has_too_many_threads(worker):
                 error = LimitError(f"the limit of {_FUNCTION_THREAD_COUNT_MAX} threads")
-            elif disk_bytes > _SMALL_JOB_DISK_BYTES and get_free_bytes() < _get_floor(disk_bytes):
+            elif disk_bytes > _SMALL_JOB_DISK_BYTES and self._is_disk_full(disk_bytes):
                 error = error or DiskWriteError("the node's disk has no free space for the job")
             if error := error or self._check_duration(loop.time() - entry.started_at):
                 if worker is not None:
                     worker.kill()
                 del self._entries[activity]
                 entry.interrupt(error)
+
+    def _is_disk_full(self, disk_bytes: int) -> bool:
+        return shutil.disk_usage(self._config.directory).free < _get_floor(disk_bytes)
 
     def _check_sizes(self, activity: Activity, disk_bytes: int) -> LimitError | None:
         config, result_file = self._config, activity.result_file
@@ -134,6 +143,17 @@ class Supervisor:
         if elapsed_seconds > (seconds := self._config.job_timeout_seconds):
             return LimitError(f"the time limit of {seconds:g} s (limits.job_timeout_seconds)")
         return None
+
+
+def _claim_check(entry: _Entry, worker: Worker | None, now: float) -> bool:
+    """A worker that waits for a core allocates and writes nothing."""
+    if worker is None or not worker.is_trusted:
+        return True
+    cpu_seconds = worker.get_cpu_seconds()
+    has_run = cpu_seconds - entry.checked_cpu_seconds >= _CHECK_CPU_SECONDS
+    if is_due := has_run or now - entry.checked_at >= _STARVED_CHECK_INTERVAL_SECONDS:
+        entry.checked_at, entry.checked_cpu_seconds = now, cpu_seconds
+    return is_due
 
 
 def _record_cpu_time(entry: _Entry, worker: Worker) -> None:

@@ -109,3 +109,23 @@ def test_second_driver_finds_the_job_of_the_first(monkeypatch):
             assert len(computations) == 6
 
     run_simulation(run_scenario())
+
+
+def test_saturated_escrows_are_probed_once(monkeypatch):
+    monkeypatch.setattr("consentry.runs.escrow_levels._MEMORY_SECONDS", 3600.0)
+    probed_run_ids = set()
+
+    def observe_request(caller, callee, request):
+        if isinstance(request, ProbeEscrow):
+            probed_run_ids.add(request.run_id)
+
+    async def run_scenario():
+        async with start_workload(0, ESCROWS) as workload:
+            for machine in (m for name in ESCROWS for m in workload.world.list_machines(name)):
+                object.__setattr__(machine.environment, "is_host_saturated", lambda: True)
+            workload.world.network.request_observers.append(observe_request)
+            for _ in range(4):
+                await workload.run_analysis(workload.create_draft(escrows=ESCROWS))
+            assert len(probed_run_ids) == 1
+
+    run_simulation(run_scenario())

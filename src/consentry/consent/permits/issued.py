@@ -19,7 +19,7 @@ from consentry.consent.resources import Resources
 from consentry.model.errors import ConsentryError
 from consentry.model.identity import NodeId
 from consentry.protocol.closing import Evidence
-from consentry.transport.hedging import call_member
+from consentry.transport.hedging import call_from_node
 from consentry.transport.interface import Peer
 
 SWEEP_INTERVAL_SECONDS = 5.0
@@ -106,9 +106,9 @@ class IssuedPermits:
             ids = tuple(item.attempt_id for item in permits[start : start + ATTEMPT_COUNT_MAX])
             try:
                 live_ids.update(
-                    await call_member(
+                    await call_from_node(
                         resources.transport,
-                        resources.member,
+                        NodeId(resources.member, 0),  # So that no other node needs a connection
                         ProbeHolder(holder, ids),
                         timeout_seconds=2 * _PROBE_TIMEOUT_SECONDS,
                     )
