@@ -8,7 +8,6 @@ import socket
 import struct
 import time
 from contextlib import suppress
-from pathlib import Path
 
 from consentry.model.errors import SandboxUnavailableError
 
@@ -17,6 +16,7 @@ _PIDFD_SEND_SIGNAL, _PIDFD_OPEN = 424, 434
 CREATE_RULESET, ADD_RULE, RESTRICT_SELF = 444, 445, 446
 _CREATE_RULESET_VERSION = 1
 _MFD_CLOEXEC = 1
+_STAT_BYTES_MAX = 256  # The state follows a process id and a name of 16 bytes.
 _M_TRIM_THRESHOLD = -1
 _SCHED_SETATTR = {"x86_64": 314, "aarch64": 274}
 _SCHED_ATTR = struct.Struct("=IIQiIQQQ")
@@ -82,9 +82,10 @@ def list_thread_states(process_id: int) -> list[str]:
     """Return the state letter of each thread, as in proc_pid_stat(5)."""
     states = []
     with suppress(FileNotFoundError, ProcessLookupError):
-        for directory in Path(f"/proc/{process_id}/task").iterdir():
-            with suppress(FileNotFoundError, ProcessLookupError):
-                states.append((directory / "stat").read_bytes().rpartition(b") ")[2][:1].decode())
+        for thread_id in os.listdir(f"/proc/{process_id}/task"):
+            path = f"/proc/{process_id}/task/{thread_id}/stat"
+            with suppress(FileNotFoundError, ProcessLookupError), io.FileIO(path) as file:
+                states.append(file.read(_STAT_BYTES_MAX).rpartition(b") ")[2][:1].decode())
     return states
 
 
