@@ -2,7 +2,6 @@
 
 from consentry.contracts.validation import check_conditions
 from consentry.node.api.contract_ids import resolve_contract_id
-from consentry.node.api.legacy_requests import check_review_request
 from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
 from consentry.wire.api import ApproveRequest, Page, RejectRequest
 from consentry.wire.views import ContractInfo
@@ -42,8 +41,6 @@ async def approve_contract(call: Call, contract_id: str, body: ApproveRequest) -
     """Approve a contract, optionally with additional conditions or a waiver of min_group_size."""
     contract_id = await resolve_contract_id(call, contract_id)
     check_conditions("conditions", body.conditions)
-    identity = body.idempotency_key, call.user.name, contract_id, body.conditions
-    check_review_request(call.context.ledger, identity)
     return await call.context.services.reviews.approve(
         call.user,
         contract_id,
@@ -57,8 +54,6 @@ async def approve_contract(call: Call, contract_id: str, body: ApproveRequest) -
 async def reject_contract(call: Call, contract_id: str, body: RejectRequest) -> ContractInfo:
     """Reject a contract. The requester sees `reason`."""
     contract_id = await resolve_contract_id(call, contract_id)
-    identity = body.idempotency_key, call.user.name, contract_id, body.reason
-    check_review_request(call.context.ledger, identity)
     return await call.context.services.reviews.reject(
         call.user, contract_id, body.reason, call.outcome
     )

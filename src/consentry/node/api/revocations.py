@@ -1,9 +1,7 @@
 """Routes for revoking and reinstating scopes, and for what escrows still hold."""
 
-from consentry.model.errors import ConflictError
 from consentry.model.membership import AbandonRequest, UnconfirmedPermit
 from consentry.node.api.contract_ids import resolve_contract_id
-from consentry.node.api.legacy_requests import find_revoked_generation
 from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
 from consentry.wire.api import Name, Page, ReinstateRequest, RevokeRequest
 from consentry.wire.consent import Scope, ScopeKind
@@ -21,13 +19,6 @@ async def revoke_scope(call: Call, body: RevokeRequest) -> RevocationStatus:
     matches no contract, rule or template fails with `not_found`, unless `in_advance` is true.
     """
     scope = await _create_scope(call, body.kind, body.name)
-    if find_revoked_generation(call.context.ledger, scope, body.idempotency_key):
-        status = await call.context.services.revocations.get_status(call.user, scope)
-        if status.state == "reinstated":
-            raise ConflictError(
-                f"{scope} was revoked under this idempotency_key, and then reinstated by "
-                f"{status.user}; use a new key to revoke it again"
-            )
     return await call.context.services.revocations.revoke(
         call.user,
         scope,
