@@ -20,6 +20,7 @@ failed. An entry describes the code of its time, and a later entry may replace p
 | Interfaces | [interfaces](interfaces.md), [console](console.md), [reported-states](reported-states.md), [long-history](long-history.md), [local-alliance](local-alliance.md), [acceptance](acceptance.md) | |
 | Structure | [source-layout](source-layout.md) | |
 | Correctness | [promises](promises.md), [fault-testing](fault-testing.md), [simulation](simulation.md), [differential-testing](differential-testing.md), [mechanism-pairs](mechanism-pairs.md), [review](review.md), [second-review](second-review.md), [library-assumptions](library-assumptions.md) | |
+| Upgrades | [versions](versions.md) | |
 | Measurements | [full-size-workload](full-size-workload.md), [workload-with-literals](workload-with-literals.md), [full-size-results](full-size-results.md), [one-machine-results](one-machine-results.md), [figures-0.3.0](figures-0.3.0.md), [baseline](baseline.md), [roofline](roofline.md), [ablations](ablations.md), [removed-mechanisms](removed-mechanisms.md), [real-machines](real-machines.md), [targets](targets.md) | [benchmark-method](benchmark-method.md) |
 
 ## Names

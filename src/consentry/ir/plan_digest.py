@@ -7,9 +7,10 @@ from consentry.model.encoding import compute_digest
 
 
 def compute_plan_digest(plan: Plan) -> str:
-    """Digest what crosses members: scans, join keys, key checks, hash keys and result columns.
+    """Digest what crosses members: scans, join keys, key checks and result columns.
 
     Adjacent releases may differ in everything else. A new field is covered unless cleared here.
+    Only stages need the hash keys, so `FragmentLayout.keys_digest` covers those.
     """
     shared_plan = replace(
         plan,

@@ -21,6 +21,7 @@ from msgspec.structs import replace
 
 from consentry.ir.plan import Column, Plan, PlanRequest, ReusedStep, ReuseRequest, SqlTraits, Step
 from consentry.ir.scans import ScanExpression
+from consentry.model.encoding import compute_digest
 from consentry.model.errors import ConflictError
 
 # A stage's SQL may use this parameter. Each of the stage's tasks binds another integer to it.
@@ -49,6 +50,7 @@ class FragmentLayout(Struct, frozen=True, omit_defaults=True):
     # Into `FragmentKeys.expressions`. If empty, no stage relies on a row's bucket.
     key_indexes: Annotated[tuple[int, ...], Meta(max_length=HASH_KEY_COUNT_MAX)] = ()
     spreads_nulls: bool = False  # A row with a NULL key matches nothing, and goes to any bucket
+    keys_digest: str = ""  # Of the `FragmentKeys`, which another release may list differently
 
 
 class StageInput(Struct, frozen=True, omit_defaults=True):
@@ -162,6 +164,8 @@ def format_fragment_hash(keys: FragmentKeys, layout: FragmentLayout) -> str:
             f"key_indexes={layout.key_indexes} is out of range: {keys.fragment_name} has "
             f"{len(keys.expressions)} hash keys"
         )
+    if layout.keys_digest != compute_digest(keys):
+        raise ConflictError(f"this release derives other hash keys for {keys.fragment_name}")
     if not layout.key_indexes:
         return format_hash(keys.spread_columns or ["0"])
     expressions = [keys.expressions[index].sql for index in layout.key_indexes]

@@ -15,7 +15,7 @@ from tests.support.simulator.alliance import planner
 from tests.support.simulator.alliance.data import TABLES
 from tests.support.simulator.alliance.scenarios import start_workload
 from tests.support.simulator.alliance.users import OFFICER, Analyst
-from tests.support.simulator.alliance.workload import MEMBERS, OWNERS, REQUESTER
+from tests.support.simulator.alliance.workload import ESCROW, MEMBERS, OWNERS, REQUESTER
 from tests.support.simulator.runner import run_simulation
 
 create_plan = planner.create_plan
@@ -159,3 +159,23 @@ def test_new_run_needs_one_plan_within_the_flows(monkeypatch, members, new_plann
                 assert world.counts["released batches"] == release_count
 
     run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("member", [OWNERS[0], ESCROW])
+@pytest.mark.parametrize("seed", range(4))
+def test_run_is_delivered_without_stages_if_hash_keys_differ(caplog, member, seed):
+    async def run_scenario():
+        async def find_other_keys(request):
+            return [replace(k, spread_columns=("1",)) for k in planner.find_hash_keys(request)]
+
+        async with start_workload(seed, (ESCROW,), has_stages=True) as workload:
+            world, draft = workload.world, workload.create_draft(TABLES)
+            world.size_factors = dict(zip(OWNERS, (2, 1 / 64), strict=True))  # Both members hash.
+            for machine in world.list_machines(member):
+                machine.engine.find_hash_keys = find_other_keys
+            analyst = await finish_run(world, lambda item: item.submit(draft))
+            assert analyst.status.state == "ready", analyst.status.message
+            assert await analyst.fetch_result(REQUESTER)
+
+    run_simulation(run_scenario())
+    assert "derives other hash keys" in caplog.text

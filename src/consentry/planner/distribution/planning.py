@@ -41,6 +41,7 @@ from consentry.ir.stages import (
     StageRequest,
     format_fragment_hash,
 )
+from consentry.model.encoding import compute_digest
 from consentry.planner.analysis.determinism import find_positional_reads
 from consentry.planner.analysis.join_cycles import has_join_cycle
 from consentry.planner.distribution.assembly import Assembler, format_key, format_statement
@@ -146,7 +147,8 @@ class _Sources:
 
     def create_layout(self, fragment: Fragment, hash_keys: HashKeys) -> FragmentLayout:
         indexes = tuple(map(self._keys[fragment.name].index, hash_keys.keys))
-        return FragmentLayout(fragment.name, indexes, hash_keys.spreads_nulls)
+        keys_digest = compute_digest(self.format_keys(fragment))
+        return FragmentLayout(fragment.name, indexes, hash_keys.spreads_nulls, keys_digest)
 
     def _list_columns(self, fragment: Fragment) -> list[Expression]:
         """Return the released columns, without partial aggregates."""

@@ -26,6 +26,7 @@ from consentry.ir.stages import (
     StageInput,
     StagePlan,
 )
+from consentry.model.encoding import compute_digest
 
 COLUMNS = (Column("account_id", "BIGINT"),)
 _KEY = ScanExpression("key", "BIGINT", ("account_id",), is_column=True)
@@ -101,9 +102,16 @@ def create_stage_plan(request, engine_version):
         joined, sampled = (StageInput(name, name, "hash") for name in ("_join", "_sample"))
         stages.append(Stage("_sample", (joined,), "", COLUMNS, "hash", is_deterministic=False))
         stages.append(Stage("_group", (sampled,), "", COLUMNS))
-    layouts = tuple(FragmentLayout(item.name, () if is_broadcast else (0,)) for item in inputs)
+    layouts = tuple(
+        _create_layout(request, item.name, () if is_broadcast else (0,)) for item in inputs
+    )
     final = replace(plan, fragments=(), steps=())
     return StagePlan(layouts, tuple(stages), final, (stages[-1].name,), (), engine_version)
+
+
+def _create_layout(request, name, key_indexes=()):
+    keys = next(item for item in find_hash_keys(request.request) if item.fragment_name == name)
+    return FragmentLayout(name, key_indexes, keys_digest=compute_digest(keys))
 
 
 def _create_reuse_stages(request, engine_version):
@@ -117,7 +125,7 @@ def _create_reuse_stages(request, engine_version):
         *(StageInput(item.name, item.name, "broadcast") for item in plan.fragments),
     )
     return StagePlan(
-        tuple(FragmentLayout(item.name) for item in plan.fragments),
+        tuple(_create_layout(request, item.name) for item in plan.fragments),
         (Stage("_scan", inputs, "", COLUMNS, steps=plan.steps),),
         replace(plan, fragments=(), steps=(), reused_steps=()),
         ("_scan",),
