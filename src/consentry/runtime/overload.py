@@ -102,11 +102,10 @@ async def confirm_silence(
         deadline = checked_at + max(seconds, seconds_min)
         with suppress(TimeoutError):
             while (remaining_seconds := deadline - checked_at) > _TIMER_RESOLUTION_SECONDS:
-                await asyncio.sleep(
-                    step_seconds := min(remaining_seconds, _RECHECK_INTERVAL_SECONDS)
-                )
+                await asyncio.sleep(min(remaining_seconds, _RECHECK_INTERVAL_SECONDS))
+                check_started_at = loop.time()
                 async with asyncio.timeout(recheck_timeout_seconds):
                     await wait_until_silent()
-                # A stall of this process is no silence of the peer, and must repeat no costly work.
-                checked_at = checked_at + step_seconds if seconds_min else loop.time()
+                # This process may have stalled since the check, which must not repeat costly work.
+                checked_at = check_started_at if seconds_min else loop.time()
             return
