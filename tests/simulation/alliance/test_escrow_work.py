@@ -55,11 +55,34 @@ def test_requester_cannot_repeat_a_successful_computation():
     run_simulation(run_scenario())
 
 
+def test_escrow_runs_its_own_plan_and_not_the_requesters(monkeypatch):
+    started, altered_plans = slow_computations(monkeypatch, 0), []
+
+    async def create_altered_plan(request):
+        plan = planner.create_plan(request)
+        query = replace(plan.queries[0], sql="FROM secret LIMIT 3")
+        altered_plans.append(replace(plan, queries=(query,)))
+        return altered_plans[-1]
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            workload.may_reject = False
+            [machine] = workload.world.list_machines(REQUESTER)
+            machine.engine.create_plan = create_altered_plan
+            analyst = await workload.run_analysis(workload.create_draft(owners=(REQUESTER,)))
+            assert analyst.status.state == "ready"
+
+    run_simulation(run_scenario())
+    [(_, job)] = started
+    assert altered_plans
+    assert "FROM secret" not in repr(job)
+
+
 @pytest.mark.parametrize("altered_part", ["plan", "postcondition"])
 def test_escrow_checks_the_sql_of_a_requester_that_is_its_only_approver(altered_part):
     async def create_altered_plan(request):
         plan = planner.create_plan(request)
-        return replace(plan, queries=(replace(plan.queries[0], sql="FROM secret LIMIT 3"),))
+        return replace(plan, fragments=plan.fragments * 2)
 
     async def run_scenario():
         async with start_workload(0) as workload:
