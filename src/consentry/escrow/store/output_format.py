@@ -69,7 +69,8 @@ def merge_outputs(
                     return MergeReply(damaged_index=held[number])
             try:
                 for segment, segment_data in segments:
-                    spool.start_segment(segment)
+                    # The part may have had another number in the stream that first sent it.
+                    spool.start_segment(msgspec.structs.replace(segment, part_number=number))
                     spool.write(memoryview(segment_data))
             except OSError as error:
                 raise DiskWriteError(f"cannot stage retained rows: {error.strerror}") from None
