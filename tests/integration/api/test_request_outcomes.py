@@ -38,6 +38,7 @@ EXEMPTIONS = {
     "end_recovery_wait": "runs without a ledger, and is never hedged",
     "sign_out": "calls what revoke_token calls, and leaves no valid token for a copy",
     "abandon_permits": "needs a partition; see tests/simulation/alliance/test_abandonment.py",
+    "finalize_upgrade": "needs two releases; see tests/integration/operations/test_upgrades.py",
     "end_hold": "needs a rollback; see tests/simulation/alliance/test_late_requests.py",
 }
 

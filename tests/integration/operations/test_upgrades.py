@@ -54,6 +54,11 @@ def run_upgrade_command(alliance, *arguments, stdin=""):
     )
 
 
+def send_finalization_copy(alliance):
+    profile, body = alliance.connect("bank_01", "admin").profile, {"version": NEXT_VERSION}
+    return send_request(profile, "POST", "/v1/upgrade/finalize?request_id=first", json.dumps(body))
+
+
 def submit_contract(alliance, **fields):
     contract = create_contract(**{"owners": BANKS, "escrows": ["bank_01"], **fields})
     return alliance.connect("bank_01").submit(contract)
@@ -83,6 +88,7 @@ def test_member_with_mixed_nodes_serves_and_cannot_finalize(alliance, next_relea
     assert "consentry upgrade status" in admin.get_health()[0].message
     with pytest.raises(consentry.ConflictError, match="on bank_01/1, bank_01/2"):
         admin.finalize_upgrade()
+    assert send_finalization_copy(alliance).status == 409
     process = run_upgrade_command(alliance, "finalize", "--yes")
     assert process.returncode
     assert "on bank_01/1, bank_01/2" in process.stderr
@@ -92,6 +98,7 @@ def test_node_rolls_back_until_the_finalization(alliance, next_release):
     admin = alliance.connect("bank_01", "admin")
     for index in (1, 2):
         install_release(alliance, "bank_01", index, next_release)
+    assert send_finalization_copy(alliance).status == 409  # As its earlier copy was
     status = json.loads(run_upgrade_command(alliance, "status", "--json").stdout)
     assert status["can_finalize"]
     assert status["can_roll_back"]
