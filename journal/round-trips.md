@@ -13,8 +13,8 @@ A lookup took 7 serial round trips between members, and a small join 8 to 10.
 The resulting number of round trips was not measured. In saturated waves, 60 to 86% of the fetches still sent `CheckMajority`.
 
 The changed schedule exposed a fault. A driver that was descheduled between two brief silences of its escrow node counted its own stall
-as their duration, and repeated that node's jobs. `test_brief_silences_repeat_no_driver_or_job` failed for 6 of 16 seeds, and for none
-once `confirm_silence` counted only the intervals that it had asked for.
+as their duration, and repeated that node's jobs. `test_brief_silences_repeat_no_driver_or_job` failed for 6 of 16 seeds.
+`confirm_silence` now omits the lateness of its timers. Omitting the duration of its rechecks too delayed real failovers.
 
 ## Profile of a wave
 

@@ -102,8 +102,12 @@ async def confirm_silence(
         deadline = checked_at + max(seconds, seconds_min)
         with suppress(TimeoutError):
             while (remaining_seconds := deadline - checked_at) > _TIMER_RESOLUTION_SECONDS:
-                await asyncio.sleep(min(remaining_seconds, _RECHECK_INTERVAL_SECONDS))
+                step_seconds = min(remaining_seconds, _RECHECK_INTERVAL_SECONDS)
+                due_at = loop.time() + step_seconds
+                await asyncio.sleep(step_seconds)
                 check_started_at = loop.time()
+                if seconds_min:  # The peer may have been running while this timer was late.
+                    deadline += check_started_at - due_at
                 async with asyncio.timeout(recheck_timeout_seconds):
                     await wait_until_silent()
                 # This process may have stalled since the check, which must not repeat costly work.
