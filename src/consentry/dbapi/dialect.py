@@ -5,7 +5,7 @@ from types import ModuleType
 from typing import Any, get_origin, get_type_hints
 
 from sqlalchemy import exc
-from sqlalchemy.engine import URL, Connection, default, reflection
+from sqlalchemy.engine import URL, Connection, default
 
 import consentry.dbapi
 from consentry.contracts.column_types import unite_types
@@ -60,7 +60,7 @@ class Dialect(default.DefaultDialect):
     def get_table_names(
         self, connection: Connection, schema: str | None = None, **options: Any
     ) -> list[str]:
-        return sorted(self._read_tables(connection, schema, info_cache=options.get("info_cache")))
+        return sorted(self._get_tables(connection, schema, **options))
 
     def has_table(
         self, connection: Connection, table_name: str, schema: str | None = None, **options: Any
@@ -73,7 +73,7 @@ class Dialect(default.DefaultDialect):
     def get_columns(
         self, connection: Connection, table_name: str, schema: str | None = None, **options: Any
     ) -> list[Any]:
-        tables = self._read_tables(connection, schema, info_cache=options.get("info_cache"))
+        tables = self._get_tables(connection, schema, **options)
         if table_name.lower() not in tables:
             raise exc.NoSuchTableError(f"{schema or _ALLIANCE}.{table_name}")
         return [
@@ -89,8 +89,13 @@ class Dialect(default.DefaultDialect):
 
     get_view_names = get_foreign_keys = get_indexes = _list_no_objects
 
-    @reflection.cache
-    def _read_tables(self, connection: Connection, schema: str | None, **options: Any) -> _Tables:
+    def _get_tables(self, connection: Connection, schema: str | None, **options: Any) -> _Tables:
+        cache: dict[object, _Tables] = options.get("info_cache", {})  # Of one inspector
+        if schema not in cache:
+            cache[schema] = self._read_tables(connection, schema)
+        return cache[schema]
+
+    def _read_tables(self, connection: Connection, schema: str | None) -> _Tables:
         owners, schema = connection.connection.fields["owners"], (schema or _ALLIANCE).lower()
         if not (members := [name for name in owners if schema in (name, _ALLIANCE)]):
             return {}
