@@ -32,7 +32,7 @@ as their duration, and repeated that node's jobs. `test_brief_silences_repeat_no
 Three changes address the first rows:
 
 - The lowest-numbered node that answers sends the sweep's probes, so the others open no connection to a holder.
-- A member's other nodes are pinged only once the first is later than the recent delays explain. On an idle node that adds nothing.
+- Reverted: pinging a member's other nodes later. Under load it slowed the detection of an unreachable member by up to a quarter.
   Under load it adds less than one slack to a timeout of 0.35 s and four slacks.
 - The supervisor skips, for up to 1 s, a trusted worker that has used under 25 ms of CPU time since its last check. Its share of the
   event loops' time fell from 6.0 to 1.8%.

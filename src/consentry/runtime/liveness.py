@@ -121,10 +121,6 @@ class FailureDetector:
             return 0.0
         return now - max(self._ping_time, self._receive_time) - self._round_trip_seconds
 
-    def is_late(self) -> bool:
-        """Return whether a ping is overdue by more than the recent delays explain."""
-        return self.measure_silence() > self._get_slack(monotonic()) - MIN_SLACK_SECONDS
-
     def is_unreachable(self, extra_seconds: float) -> bool:
         """Many silences do not lengthen this timeout: they are what it has to recognize."""
         timeout_seconds = _UNREACHABLE_SECONDS_MIN + 4 * self._get_slack(monotonic())
