@@ -14,6 +14,7 @@ from tests.simulation.alliance.test_liveness import submit_at_node, wait_until_f
 from tests.support.simulator.alliance import planner
 from tests.support.simulator.alliance.engine import FakeWorkspace
 from tests.support.simulator.alliance.scenarios import pause_machine, start_workload
+from tests.support.simulator.alliance.second_result import fetch_second_result
 from tests.support.simulator.alliance.workload import ESCROW, OWNERS, REQUESTER
 from tests.support.simulator.runner import run_simulation
 
@@ -175,3 +176,8 @@ def test_recomputation_on_a_full_disk_is_not_repeated_for_a_silent_holder(seed, 
             assert "disk space" in status.message
 
     run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_escrow_delivers_no_second_result(seed):
+    run_simulation(fetch_second_result(seed))

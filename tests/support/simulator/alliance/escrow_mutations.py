@@ -4,6 +4,7 @@ Where two checks enforce the same rule, the entry removes both.
 """
 
 from tests.support.simulator.alliance import flow_scenarios, scenarios
+from tests.support.simulator.alliance.second_result import fetch_second_result
 from tests.support.simulator.mutation import Edit, Mutation
 
 _RELEASES = "consent.permits.releases:ReleaseLog"
@@ -183,10 +184,13 @@ MUTATIONS = {
             Edit(_VERIFY, "attempt.contract_id != content.contract_id", "False"),
             Edit(f"{_RELEASING}:_check_flow", "content.run_id", "attempt.run_id"),
         ],
+        later_chunks_ignore_fence=[Edit(f"{_RESULTS}._handle_read", "if records or", "if")],
+    ),
+    **group_mutations(
+        fetch_second_result,
         second_result_delivered=[
             Edit(f"{_RESULTS}._prepare_chunk", "decode(chosen.value, str) != result_id", "False")
         ],
-        later_chunks_ignore_fence=[Edit(f"{_RESULTS}._handle_read", "if records or", "if")],
     ),
     **group_mutations(
         flow_scenarios.lose_node_during_stages,
