@@ -80,8 +80,9 @@ class PartStore:
         files = await self._blobs.get_part_files([part.blob for part in parts])
         keys = [PART_PREFIX + part.blob.blob_id for part in parts]
         missing_keys = [key for key in keys if key not in self._statistics]
-        for key, record in (await self._read_records(missing_keys)).items():
-            upload = decode_value(record, Upload)
+        # Statistics are optional, so a scan waits for no majority.
+        for record in filter(None, map(self._ledger.get_local, missing_keys)):
+            key, upload = record.key, decode_value(record, Upload)
             data = encode_statistics(dict(zip(upload.columns, upload.statistics, strict=False)))
             self._statistics.put(key, data, len(data) + _CACHE_ENTRY_BYTES)
         return tuple(

@@ -21,8 +21,9 @@ from consentry.consent.messages import (
 )
 from consentry.consent.permits.open_permits import get_permit_key
 from consentry.escrow.messages import ExecuteRun, ExecutionReply, OpenDelivery, ReadDelivery
+from consentry.ir.plan_digest import compute_plan_digest
 from consentry.ledger.interface import Record
-from consentry.model.encoding import compute_digest, decode, encode
+from consentry.model.encoding import decode, encode
 from consentry.model.errors import ConsentryError
 from consentry.transport.hedging import call_member
 from consentry.wire.consent import DeliveryEnd, Permit
@@ -34,7 +35,7 @@ from tests.support.simulator.alliance.workload import REQUESTER
 
 
 def _sign_permit(signer, attempt, contract):
-    plan_id = compute_digest(create_plan(contract.computation))
+    plan_id = compute_plan_digest(create_plan(contract.computation))
     permit = Permit(attempt.attempt_id, "", origin_ids=attempt.origin_ids, plan_id=plan_id)
     return signer.sign(permit)
 
