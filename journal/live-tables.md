@@ -44,6 +44,16 @@ have to apply them. They were not built. Upserts with scattered keys therefore s
 
 **A load is refused if any answering node lacks space,** not only a majority, since that node would fetch the part from its reserve.
 
+**A comparison counts rows.** Appends and merges keep the earlier rows as a prefix, so equal counts under the filter mean identical
+fragments. The step must be the older snapshot: a purge of its rows then also covers the run's pin.
+
+**Owners choose stale pins from their own ledgers.** Asking the escrow would send it parameters before the requester's own approval.
+
+## Result
+
+One run of `python -m bench.table_appends DIRECTORY --appends 20000`, with three nodes on three cores of a busy machine: 751 bytes of
+SQLite and 769 of archive per append, 1,228 part files, and three restarts of 1.6 s each. 200,000 appends were not measured.
+
 ## Not solved
 
 - A purge still reads every snapshot of 65 days, and names each to the escrows.

@@ -272,7 +272,7 @@ class _ReleaseVerifier:
             self._verify_key_check(release, attempt, contract)
         elif release.kind in ("release", "estimate"):
             self._verify_fragment(release, attempt, contract, snapshots)
-        elif release.kind == "precondition":
+        elif release.kind in ("precondition", "comparison"):
             if attempt.kind != "execution" or release.table not in contract.get_tables(
                 self._member
             ):

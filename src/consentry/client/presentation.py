@@ -19,6 +19,12 @@ def describe_status(status: RunStatus) -> dict[str, str]:
         "Message": refusal.message,
         "Escrow": status.escrow,
         "Reused": ", ".join(status.reused_intermediates),
+        "Not reused": ", ".join(f"{miss.label} ({miss.reason})" for miss in status.reuse_misses),
+        "Complete through": ", ".join(
+            f"{item.owner}.{item.table} {item.complete_through:%Y-%m-%d %H:%M:%S} UTC"
+            for item in status.inputs
+            if item.complete_through
+        ),
         "Timings": ", ".join(
             f"{phase} {seconds:.2f} s"
             for phase, seconds in status.timings.items()

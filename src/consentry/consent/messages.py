@@ -148,8 +148,26 @@ class ReadOutcome(Request[PreconditionOutcome], frozen=True):
     permit_set: PermitSet
 
 
+class SnapshotComparison(Struct, frozen=True):
+    release_keys: tuple[str, ...]
+    is_identical: bool
+
+
+class CompareSnapshots(Request[SnapshotComparison], frozen=True):
+    """Holder to owner: whether the run's fragments in `snapshots` equal the pinned ones."""
+
+    tag = "CompareSnapshots"
+    lane: ClassVar[Lane] = Lane.DELIVERY
+    permit_set: PermitSet
+    # (table, snapshot id) pairs
+    snapshots: Annotated[
+        tuple[tuple[str, Annotated[str, Meta(max_length=128)]], ...],
+        Meta(min_length=1, max_length=_INPUT_COUNT_MAX),
+    ]
+
+
 class ConfirmOutcome(Request[None], frozen=True):
-    """Holder to owner: a hint that a `PreconditionOutcome` has arrived."""
+    """Holder to owner: a hint that a `PreconditionOutcome` or `SnapshotComparison` has arrived."""
 
     tag = "ConfirmOutcome"
     release_keys: Annotated[tuple[str, ...], Meta(max_length=_INPUT_COUNT_MAX)]

@@ -275,6 +275,11 @@ def _describe_retention(contract: Contract) -> Iterator[str]:
         f"expires at {expiry:%Y-%m-%d %H:%M:%S} UTC, "
         f"{format_duration(contract.expires_at - contract.created_at)} after it was proposed."
     )
+    if contract.max_staleness_seconds:
+        yield (
+            "To reuse a saved step, a run may omit the appends and upserts of the last "
+            f"{format_duration(contract.max_staleness_seconds)}."
+        )
     result_retention = "The escrow keeps the result, encrypted, until the contract expires"
     if (reuse := contract.reuse) is None:
         inputs = ", unless an owner lets it retain that owner's inputs" * contract.retain_inputs

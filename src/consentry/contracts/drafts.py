@@ -20,7 +20,7 @@ from consentry.contracts.validation import COLUMN, IDENTIFIER, LABEL, MEMBER, RE
 from consentry.ir.plan import RESULT_QUERY
 from consentry.model.conversion import convert_document, describe_value, suggest_name
 from consentry.model.documents import DOCUMENT_BYTES_MAX, load_document, reraise_as
-from consentry.model.durations import parse_duration
+from consentry.model.durations import parse_duration, parse_optional_duration
 from consentry.model.errors import InvalidContractError
 from consentry.wire.contract import (
     Conditions,
@@ -184,6 +184,14 @@ def _validate_terms(terms: ContractDraft | Contract) -> None:
     MEMBER.check_names("escrows", terms.escrows, is_required=is_contract)
     RECIPIENT.check_names("recipients", terms.recipients, is_required=is_contract)
     validation.check_range("max_runs", terms.max_runs, RUN_COUNT_MAX)
+    with reraise_as(InvalidContractError, "max_staleness"):
+        staleness_seconds = (
+            terms.max_staleness_seconds
+            if isinstance(terms, Contract)
+            else parse_optional_duration(terms.max_staleness)
+        )
+    if staleness_seconds is not None:
+        validation.check_duration("max_staleness", staleness_seconds)
     validation.check_conditions("conditions", terms.conditions)
 
 

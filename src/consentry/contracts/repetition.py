@@ -45,6 +45,9 @@ def restore_draft(contract: Contract) -> ContractDraft:
         approvers=tuple(name for name in contract.approvers if name not in implied_approvers),
         valid_for=_format_duration(contract.expires_at - contract.created_at),
         max_runs=contract.max_runs,
+        max_staleness=_format_duration(seconds)
+        if (seconds := contract.max_staleness_seconds)
+        else "0",
         parameters={item.name: get_python_value(item) for item in contract.parameters},
         sql=sql,
         function=contract.function,

@@ -144,6 +144,7 @@ class Executions:
             if reuse is None and earlier and not request.is_forwarded:
                 await self._saved_steps.wait_for_shared_step(contract, request.snapshots, earlier)
                 reuse = await find_reuse()
+            reuse = reuse or await find_reuse(is_exact=False)
             holder = None if reuse is None or request.is_forwarded else reuse.holder
             if holder is None or holder == resources.environment.node:
                 return await self._run_job(entry, request, reuse)
@@ -206,6 +207,7 @@ class Executions:
         reports = self._resources.tasks.start(self._report_waits(driver, request.run_id, stopwatch))
         self._run_counts[request.run_id] += 1
         self.on_request(request.run_id)
+        earlier_steps = self._saved_steps.list_saved_steps() if request.snapshots else []
         try:
             async with self._cancellations.watch_run(entry, request.run_id):
                 with stopwatch.activate():
@@ -234,7 +236,16 @@ class Executions:
         history.record_result(result)
         # Every phase is listed, since only large jobs enter some of them.
         timings = dict.fromkeys(PHASE_REASONS, 0.0) | stopwatch.get_timings()
-        return ExecutionReply(result, timings={name: round(timings[name], 3) for name in timings})
+        misses = (
+            ()
+            if result.reused_labels
+            else self._saved_steps.list_misses(
+                entry.contract, request.snapshots, earlier_steps, reuse
+            )
+        )
+        return ExecutionReply(
+            result, timings={name: round(timings[name], 3) for name in timings}, reuse_misses=misses
+        )
 
     async def _report_waits(self, driver: NodeId, run_id: str, stopwatch: Stopwatch) -> None:
         reason = None

@@ -18,6 +18,7 @@ from consentry.escrow.fetch.part_ranges import OwnerEstimate
 from consentry.escrow.fetch.reductions import stage_plan
 from consentry.escrow.history import RunHistory
 from consentry.escrow.messages import ExecuteRun
+from consentry.escrow.reuse_checks import confirm_reuse
 from consentry.escrow.stages.coordination import compute_stages
 from consentry.escrow.stages.layout import ExecutionLayout, create_layout
 from consentry.escrow.stages.sessions import Sessions
@@ -31,7 +32,6 @@ from consentry.ledger.interface import Record
 from consentry.ledger.messages import MESSAGE_BYTES_MAX
 from consentry.model.errors import ConflictError, RefusedError, UnavailableError
 from consentry.model.thresholds import get_thresholds
-from consentry.protocol.releasing import are_origins_permitted
 from consentry.runtime.tasks import gather_or_cancel, retry_while_unavailable
 from consentry.runtime.timings import enter_phase
 from consentry.wire.flows import Flows
@@ -113,11 +113,7 @@ class Jobs:
         may_use_stages: bool,
     ) -> ResultReference:
         async def execute(execution: Execution) -> ResultReference:
-            reuse, permits = candidate, execution.held.permits
-            if not execution.conditions.allows_single_values:  # The check reads the owners' rows
-                reuse = None
-            if reuse is not None and not are_origins_permitted(reuse.origins, permits):
-                reuse = None
+            reuse = await confirm_reuse(self._resources, execution, candidate)
             inputs, layout = await self._stage_inputs(
                 execution, reuse, reservation, history, may_use_stages
             )

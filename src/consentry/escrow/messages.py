@@ -14,7 +14,7 @@ from consentry.wire.consent import Snapshots
 from consentry.wire.records import PermitSet
 from consentry.wire.runs import ResultReference
 from consentry.wire.signing import Signed
-from consentry.wire.views import Timings, WaitReason
+from consentry.wire.views import ReuseMiss, Timings, WaitReason
 
 # Silence detection, not this timeout, moves a run away from a failed node.
 EXECUTION_TIMEOUT_SECONDS = 6 * 3600.0
@@ -54,6 +54,7 @@ class ExecutionReply(Struct, frozen=True):
     waiting_for: tuple[str, ...] = ()
     wait_reason: WaitReason = "outage"
     timings: Timings = {}  # Only with a result
+    reuse_misses: tuple[ReuseMiss, ...] = ()  # Only with `timings`
     has_requested_inputs: bool = False  # Only without a result
     offer: Offer | None = None  # If the node has declined a tentative request
 

@@ -22,6 +22,11 @@ def parse_duration(text: str) -> float:
     return seconds
 
 
+def parse_optional_duration(value: str | int) -> float | None:
+    """Like `parse_duration`, but return None for zero, with or without a unit."""
+    return None if str(value).rstrip("wdhms") == "0" else parse_duration(str(value))
+
+
 def format_duration(seconds: float) -> str:
     """Return `seconds` in words, such as `1 day 12 hours`."""
     terms = []

@@ -4,6 +4,7 @@ from collections.abc import Callable
 from functools import partial
 
 from consentry.consent.approval.approvals import Approvals
+from consentry.consent.approval.comparisons import Comparisons
 from consentry.consent.approval.decisions import Decisions
 from consentry.consent.approval.policies import Policies
 from consentry.consent.approval.policy_preview import PolicyPreviews
@@ -118,6 +119,7 @@ class Services:
             Approvals(resources, contracts, decisions, permits).start,
             permits.start,
             Preconditions(resources, contracts, releases).start,
+            Comparisons(resources, contracts, releases).start,
             FragmentSender(
                 resources, contracts, releases, self.request_keys, retained_outputs
             ).start,

@@ -1,6 +1,7 @@
 """The `contract.*` variables of a rule's `when` expression."""
 
 import datetime
+import math
 import re
 from collections.abc import Callable
 from decimal import Decimal
@@ -97,6 +98,10 @@ VARIABLES: dict[str, tuple[str, Callable[[Contract, str], Any]]] = {
     "contract.valid_for_seconds": (
         "int",
         lambda contract, _: round(contract.expires_at - contract.created_at),
+    ),
+    "contract.max_staleness_seconds": (
+        "int",
+        lambda contract, _: math.ceil(contract.max_staleness_seconds or 0),
     ),
     "contract.reuse": ("bool", lambda contract, _: contract.reuse is not None),
     "contract.retention_seconds": (

@@ -27,7 +27,7 @@ from consentry.ir.plan import (
     TableSchema,
 )
 from consentry.model.conversion import suggest_name
-from consentry.model.durations import parse_duration
+from consentry.model.durations import parse_duration, parse_optional_duration
 from consentry.model.encoding import compute_digest
 from consentry.model.errors import InvalidContractError, UnavailableError
 from consentry.model.identity import User
@@ -125,6 +125,7 @@ class Drafter:
             conditions=draft.conditions,
             reuse=_create_reuse_terms(draft, recipients),
             retain_inputs=draft.retain_inputs,
+            max_staleness_seconds=parse_optional_duration(draft.max_staleness),
             max_runs=draft.max_runs,
             created_at=now,
             expires_at=now + parse_duration(draft.valid_for),

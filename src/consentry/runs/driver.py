@@ -48,7 +48,7 @@ from consentry.wire.runs import (
     get_outcome_key,
     get_proposal_key,
 )
-from consentry.wire.views import RunStatus
+from consentry.wire.views import ReuseMiss, RunStatus
 
 _DELEGATION_SECONDS = 2.0
 _CONGESTED_DELEGATION_SECONDS = 8.0
@@ -109,6 +109,7 @@ class Driver:
         self._delegated_approvers: Sequence[str] = ()  # Those that an escrow is asking
         self._declined_escrows: dict[str, RefusedError] = {}
         self._retries = RetryPolicy()
+        self._reuse_misses: tuple[ReuseMiss, ...] = ()
         self._placement: Placement | None = None
         self._first_offer: tuple[str, Offer] | None = None  # The answer to a tentative request
         self._is_new_run = age_seconds < _DELEGATION_SECONDS  # However long its approval takes
@@ -125,7 +126,13 @@ class Driver:
         progress = self.progress
         events = list(progress.events.values())
         return create_status(
-            self.run, None, progress.state, progress.waiting_for, events, progress.get_timings()
+            self.run,
+            None,
+            progress.state,
+            progress.waiting_for,
+            events,
+            progress.get_timings(),
+            [signed for signed, _ in self.collector.approvals.values()],
         )
 
     def accept_report(self, escrow: str, report: ReportApprovals) -> None:
@@ -168,6 +175,7 @@ class Driver:
             tuple(self.progress.events.values()),
             tuple(signed for signed, _ in self.collector.approvals.values()),
             self.progress.get_timings(),
+            self._reuse_misses,
         )
         return await retry_while_unavailable(
             random, lambda: commit_outcome(resources, self.run.run_id, proposal)
@@ -390,7 +398,7 @@ class Driver:
         self.progress.unreachable_members.clear()
         if self._placement is None and reply.offer is not None:
             return await self._execute(entry, delegation)
-        self.progress.escrow_timings = reply.timings
+        self.progress.escrow_timings, self._reuse_misses = reply.timings, reply.reuse_misses
         if reply.timings:  # A reply that repeats an earlier job's result has none.
             self._stored_at = asyncio.get_running_loop().time()
         if "permits" in reply.timings:

@@ -1,12 +1,33 @@
 """Builds the user's view of a run."""
 
 from collections.abc import Mapping, Sequence
+from datetime import datetime
 from typing import get_args
 
+from msgspec import Struct
+
+from consentry.model.encoding import decode
 from consentry.wire.runs import Outcome, RunRecord, get_requester
-from consentry.wire.views import Phase, RunEvent, RunState, RunStatus, Timings, WaitReason
+from consentry.wire.signing import Signed
+from consentry.wire.views import Phase, RunEvent, RunInput, RunState, RunStatus, Timings, WaitReason
 
 _PHASES = get_args(Phase)
+
+
+class _Pins(Struct, frozen=True):
+    """The fields of an `Approval` that a status shows."""
+
+    snapshots: dict[str, str]
+    complete_through: dict[str, datetime] = {}
+
+
+def _list_inputs(approvals: Sequence[Signed]) -> tuple[RunInput, ...]:
+    pins = {signed.member: decode(signed.payload, _Pins) for signed in approvals}
+    return tuple(
+        RunInput(owner, table, pins[owner].complete_through.get(table))
+        for owner in sorted(pins)
+        for table in pins[owner].snapshots
+    )
 
 
 def create_status(
@@ -16,12 +37,13 @@ def create_status(
     waiting_for: Mapping[str, WaitReason] = {},
     events: Sequence[RunEvent] = (),
     timings: Timings | None = None,
+    approvals: Sequence[Signed] = (),
 ) -> RunStatus:
     """Describe a run by its outcome or, without one, by the driver's progress."""
     result, refusal = (outcome.result, outcome.refusal) if outcome else (None, None)
     if outcome is not None:
         state, waiting_for, events = "ready" if result else "refused", {}, outcome.events
-        timings = outcome.timings
+        timings, approvals = outcome.timings, outcome.approvals
     timings = {"planning": run.planning_seconds, **(timings or {})}
     return RunStatus(
         run_id=run.run_id,
@@ -37,6 +59,8 @@ def create_status(
         message=refusal.message if refusal else None,
         escrow=result.escrow if result else None,
         reused_intermediates=result.reused_labels if result else (),
+        reuse_misses=outcome.reuse_misses if outcome else (),
+        inputs=_list_inputs(approvals),
         events=(RunEvent(run.submitted_at, "submitted"), *events),
         timings={name: round(timings[name], 3) for name in _PHASES if name in timings},
     )

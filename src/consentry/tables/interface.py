@@ -43,5 +43,13 @@ class Tables(Protocol):
         if every node has answered that it has no good copy of a part.
         """
 
+    async def find_predecessor(self, table: TableInfo, earlier_id: str) -> TableInfo | None:
+        """Return the snapshot `earlier_id` if only appends and upserts separate it from `table`."""
+
+    async def find_tails(
+        self, earlier_id: str, later_id: str
+    ) -> tuple[tuple[PartFile, ...], tuple[PartFile, ...]] | None:
+        """Return each snapshot's parts after the common ones, if only appends lead to the later."""
+
     def repair_on_corruption(self, parts: Sequence[PartFile]) -> AbstractContextManager[None]:
         """Enclose each scan of `parts`, so that its `CorruptPartError` starts their repair."""

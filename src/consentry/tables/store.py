@@ -5,6 +5,7 @@ import logging
 from collections.abc import AsyncIterable, Sequence
 from contextlib import AbstractContextManager, suppress
 from functools import partial
+from itertools import takewhile
 from typing import NoReturn
 
 from msgspec.structs import replace
@@ -115,6 +116,29 @@ class TableStore:
                 member,
                 f"{member} no longer stores snapshot {snapshot_id}. Start a new run.",
             ) from None
+
+    async def find_predecessor(self, table: TableInfo, earlier_id: str) -> TableInfo | None:
+        earlier = await self._catalog.find_snapshot(earlier_id)
+        later = await self._catalog.read_snapshot(table.snapshot_id)
+        if earlier is None or earlier.table.columns != table.columns:
+            return None
+        is_unedited = (earlier.edit_id or earlier_id) == (later.edit_id or table.snapshot_id)
+        return earlier.table if is_unedited else None
+
+    async def find_tails(
+        self, earlier_id: str, later_id: str
+    ) -> tuple[tuple[PartFile, ...], tuple[PartFile, ...]] | None:
+        earlier = await self._catalog.find_snapshot(earlier_id)
+        later = await self._catalog.find_snapshot(later_id)
+        if not (earlier and later) or (
+            (earlier.prefix_id or earlier_id) != later.prefix_id
+            or earlier.table.row_count > later.table.row_count
+        ):
+            return None
+        pairs = zip(earlier.parts, later.parts, strict=False)
+        common_parts = [part for part, _ in takewhile(lambda pair: pair[0] == pair[1], pairs)]
+        start = sum(part.row_count > 0 for part in common_parts)
+        return (await self.get_parts(earlier_id))[start:], (await self.get_parts(later_id))[start:]
 
     def repair_on_corruption(self, parts: Sequence[PartFile]) -> AbstractContextManager[None]:
         return self._blobs.repair_on_corruption(parts)

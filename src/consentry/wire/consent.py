@@ -1,5 +1,6 @@
 """Consent documents: approvals, attempts, permits and receipts."""
 
+from datetime import datetime
 from typing import Literal
 
 from msgspec import Struct, field
@@ -40,6 +41,7 @@ class Approval(Tagged, frozen=True):
     snapshots: dict[str, str]
     escrows: tuple[str, ...]  # The contract's escrows that this approver accepts
     retention: tuple[RetentionTerm, ...] = ()  # What those escrows may keep of its releases
+    complete_through: dict[str, datetime] = field(default_factory=dict)  # As in `SlotRecord`
 
 
 class PartitionScheme(Struct, frozen=True):

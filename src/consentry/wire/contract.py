@@ -1,6 +1,6 @@
 """The contract: as an analyst writes it (draft) and as members sign and approve it."""
 
-from typing import Any
+from typing import Any, Literal
 
 from msgspec import Struct, field
 
@@ -106,6 +106,7 @@ class ContractDraft(Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     approvers: tuple[str, ...] = ()  # In addition to the owners and the requester's member
     valid_for: str = "24h"
     max_runs: int = 1
+    max_staleness: str | Literal[0] = "0"
     parameters: dict[str, Any] = {}
     sql: str | None = None
     function: Function | None = None
@@ -155,6 +156,7 @@ class Contract(Tagged, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     conditions: Conditions = Conditions()
     reuse: ReuseTerms | None = None
     retain_inputs: bool = True
+    max_staleness_seconds: float | None = None  # Owners may pin snapshots that were current since
     max_runs: int
     created_at: float
     expires_at: float

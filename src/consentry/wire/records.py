@@ -60,6 +60,7 @@ id, if any, as their subject.
 | `retention_use/<time>/<escrow>`          | Escrow name; it may retain inputs until then |
 """
 
+from datetime import datetime
 from typing import Any, Literal
 from urllib.parse import quote
 
@@ -200,11 +201,12 @@ class CoverageRecord(Struct, frozen=True):
     scopes: tuple[ScopeGeneration, ...]
 
 
-class SlotRecord(Struct, frozen=True):
+class SlotRecord(Struct, frozen=True, omit_defaults=True):
     """One use of the run limit, with the snapshots that the member pinned for it."""
 
     run_id: str
     snapshots: dict[str, str]
+    complete_through: dict[str, datetime] = {}  # Of those snapshots that have one
 
 
 class PermitRecord(Struct, frozen=True):
@@ -243,6 +245,7 @@ class ReleaseRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
         "release",
         "estimate",
         "precondition",
+        "comparison",
         "target_size",
         "join_keys",
         "key_check",

@@ -6,7 +6,7 @@ from consentry.model.errors import ErrorInfo
 from consentry.model.identity import NodeId
 from consentry.wire.contract import Conditions
 from consentry.wire.signing import Signed
-from consentry.wire.views import RunEvent, Timings
+from consentry.wire.views import ReuseMiss, RunEvent, Timings
 
 
 def get_run_key(run_id: str) -> str:
@@ -68,3 +68,4 @@ class Outcome(Struct, frozen=True, omit_defaults=True):
     events: tuple[RunEvent, ...] = ()
     approvals: tuple[Signed, ...] = ()  # Kept as the requester's evidence of each `Approval`
     timings: Timings = {}
+    reuse_misses: tuple[ReuseMiss, ...] = ()

@@ -1,5 +1,6 @@
 """What the HTTPS API returns to users. Times are Unix seconds."""
 
+from datetime import datetime
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct
@@ -71,6 +72,26 @@ class RunEvent(Struct, frozen=True):
     member: str | None = None
 
 
+ReuseMissReason = Literal[
+    "inputs_changed", "query_differs", "expired", "not_permitted", "min_group_size", "unavailable"
+]
+
+
+class ReuseMiss(Struct, frozen=True):
+    """Why a run did not read a saved step over its tables."""
+
+    label: str
+    reason: ReuseMissReason
+
+
+class RunInput(Struct, frozen=True):
+    """A table that an owner has pinned for a run."""
+
+    owner: str
+    table: str
+    complete_through: datetime | None  # As its owner declared it for the pinned snapshot
+
+
 class RunStatus(Struct, frozen=True, kw_only=True):
     run_id: str
     contract_id: str
@@ -85,6 +106,8 @@ class RunStatus(Struct, frozen=True, kw_only=True):
     message: str | None = None
     escrow: str | None = None
     reused_intermediates: tuple[str, ...] = ()  # Labels of the saved steps
+    reuse_misses: tuple[ReuseMiss, ...] = ()
+    inputs: tuple[RunInput, ...] = ()  # Of the owners that have approved
     events: tuple[RunEvent, ...] = ()
     timings: Timings = {}  # The escrow's phases appear with the result
     # Why a ready run's result can no longer be fetched. `state` is final, and stays "ready".

@@ -105,6 +105,7 @@ def test_every_variable_has_its_documented_value():
         "parameters": "{'a': 1.5, 'b': '2027-01-31T00:00:00Z', 'c': [1, null]}",
         "max_runs": "1",
         "valid_for_seconds": "86400",
+        "max_staleness_seconds": "0",
         "reuse": "true",
         "retention_seconds": "60",
         "reuse_purposes": "['audit']",

@@ -17,6 +17,7 @@ from consentry.consent.approval.schemas import (
     check_columns,
     has_changed_columns,
 )
+from consentry.consent.approval.stale_pins import StalePins
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.messages import (
     ApprovalReply,
@@ -74,7 +75,13 @@ def _create_approval(
     entry: SignedContract, slot: int, pin: SlotRecord, decision: DecisionRecord
 ) -> Approval:
     return Approval(
-        entry.contract_id, pin.run_id, slot, pin.snapshots, decision.escrows, decision.retention
+        entry.contract_id,
+        pin.run_id,
+        slot,
+        pin.snapshots,
+        decision.escrows,
+        decision.retention,
+        pin.complete_through,
     )
 
 
@@ -86,6 +93,7 @@ class Approvals:
         self._contracts = contracts
         self._decisions = decisions
         self._permits = permits
+        self._stale_pins = StalePins(resources, contracts)
         self._member_slots: defaultdict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(_PROPOSALS_PER_MEMBER_MAX)
         )
@@ -175,9 +183,11 @@ class Approvals:
         `start_permit_write` is called in time to share a sync with a rule's approval.
         """
         resources, member = self._resources, self._resources.member
+        listed_at = resources.environment.get_time()
         tables_future = resources.tasks.start(self._list_tables(entry.contract))
         assessment = await self._decisions.assess_contract(entry)
-        tables = await tables_future
+        current_tables = await tables_future
+        tables = await self._stale_pins.choose_tables(entry.contract, current_tables)
 
         decision = assessment.decision
         if decision is None and tables:
@@ -214,6 +224,10 @@ class Approvals:
             check_approved(member, decision)
             self._contracts.cache_contract(entry)
         slot, pin = await self._pin_run(entry, request, tables)
+        if entry.contract.reuse and set(pin.snapshots.values()) <= {
+            table.snapshot_id for table in current_tables.values()
+        }:
+            self._stale_pins.record_pin(entry, slot, pin.snapshots, listed_at)
         return _create_approval(entry, slot, pin, decision)
 
     async def _handle_preview(self, peer: Peer, request: PreviewDecision) -> DecisionPreview:
@@ -227,7 +241,9 @@ class Approvals:
         decision = ExpectedDecision(member, evaluation.action, evaluation.message, needs_waiver)
         if evaluation.action != "approve":
             return DecisionPreview(decision)
-        pin = self._create_pin(entry.contract, "", await self._list_tables(entry.contract))
+        tables = await self._list_tables(entry.contract)
+        tables = await self._stale_pins.choose_tables(entry.contract, tables)
+        pin = self._create_pin(entry.contract, "", tables)
         return DecisionPreview(decision, pin.snapshots)
 
     async def _accept_contract(self, signed: Signed, sender: str) -> SignedContract:
@@ -258,6 +274,7 @@ class Approvals:
         return SlotRecord(
             run_id,
             {table.name: table.snapshot_id for table in pinned},
+            {table.name: table.complete_through for table in pinned if table.complete_through},
         )
 
     async def _request_review(

@@ -110,9 +110,10 @@ class Preconditions:
     async def _handle_confirmation(self, peer: Peer, request: ConfirmOutcome) -> None:
         for key in request.release_keys:
             record = self._releases.get_open_record(key)
-            if record is not None and (record.kind, record.destination) == (
-                "precondition",
-                peer.node,
+            if (
+                record is not None
+                and record.destination == peer.node
+                and record.kind in ("precondition", "comparison")
             ):
                 await self._releases.close_release(key, is_received=True)
 

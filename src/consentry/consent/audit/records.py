@@ -175,7 +175,7 @@ _READERS: list[tuple[str, tuple[str, ...], Callable[[Record], _Fields]]] = [
     (PERMIT_PREFIX, ("permit",), _read_permit),
     (
         RELEASE_PREFIX,
-        ("release", "estimate", "precondition", "join_keys", "key_check", "delivery"),
+        ("release", "estimate", "precondition", "comparison", "join_keys", "key_check", "delivery"),
         _read_release,
     ),
     (TARGET_SIZE_PREFIX, ("target_size",), _read_release),

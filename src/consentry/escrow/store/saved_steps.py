@@ -30,8 +30,10 @@ from consentry.wire.consent import Snapshots
 from consentry.wire.contract import Contract
 from consentry.wire.saved_steps import StepPiece
 from consentry.wire.storage import Blob
+from consentry.wire.views import ReuseMiss, ReuseMissReason
 
 _CANDIDATE_BATCH_SIZE = 128  # Keeps each request to the planner short
+_MISS_COUNT_MAX = 32
 _SEARCH_SECONDS_MAX = 20.0  # No further batch starts after this time
 # A step is saved only with its run's result, which can take much longer than the step.
 _SHARED_STEP_TIMEOUT_SECONDS = 5.0
@@ -40,13 +42,24 @@ _DUPLICATE_STEP_TIMEOUT_SECONDS = 30.0  # For a run that would probably save the
 _logger = logging.getLogger(__name__)
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Reuse:
     """A plan that reads saved steps. It may run only if the permits name all of `origins`."""
 
     plan: Plan
     request: ReuseRequest  # Which yields `plan`
     candidates: tuple[SavedStep, ...]  # Those of `request`
+    miss_reason: ReuseMissReason = "unavailable"  # In case the run does not read the steps
+
+    def list_other_snapshots(self, pins: Snapshots) -> dict[str, list[tuple[str, str]]]:
+        """Return, by owner, the (table, snapshot id) pairs behind the steps that are not pinned."""
+        others: dict[str, list[tuple[str, str]]] = {}
+        sources = map(_create_source, self.sources)
+        for owner, table, snapshot_id in sorted(
+            {i for s in sources for i in s.iter_other_snapshots(pins)}
+        ):
+            others.setdefault(owner, []).append((table, snapshot_id))
+        return others
 
     @property
     def saved_steps(self) -> dict[str, SavedStep]:
@@ -88,18 +101,39 @@ class _Source:
     snapshots: Snapshots
     origins: tuple[Origin, ...]
 
-    def is_usable(self, contract: Contract, snapshots: Snapshots) -> bool:
+    def iter_other_snapshots(self, pins: Snapshots) -> Iterator[tuple[str, str, str]]:
+        for owner, table in self.tables:
+            for member in self.owners if owner is None else (owner,):
+                if self.snapshots[member][table] != pins[member][table]:
+                    yield member, table, self.snapshots[member][table]
+
+    def is_usable(self, contract: Contract, snapshots: Snapshots, is_exact: bool = True) -> bool:
+        """Without `is_exact`, the owners have yet to compare the snapshots that differ."""
+        return (
+            self.has_tables(contract, snapshots)
+            and not (is_exact and any(self.iter_other_snapshots(snapshots)))
+            and contract.conditions.allows_single_values
+            and self.admits(contract)
+        )
+
+    def has_tables(self, contract: Contract, snapshots: Snapshots) -> bool:
         for owner, table in self.tables:
             if owner is None and set(self.owners) != set(contract.owners):
                 return False
             for member in self.owners if owner is None else (owner,):
-                saved_id = self.snapshots.get(member, {}).get(table)
-                if saved_id is None or snapshots.get(member, {}).get(table) != saved_id:
+                if not all(table in item.get(member, {}) for item in (self.snapshots, snapshots)):
                     return False
-        return contract.conditions.allows_single_values and all(
+        return True
+
+    def admits(self, contract: Contract) -> bool:
+        return all(
             set(origin.approvers) <= set(contract.approvers) and origin.terms.admits(contract)
             for origin in self.origins
         )
+
+
+def _create_source(step: SavedStep) -> _Source:
+    return _Source(step.step.tables, step.owners, step.snapshots, step.origins)
 
 
 @dataclass(slots=True, eq=False)
@@ -123,10 +157,7 @@ class SavedSteps:
 
     def may_reuse(self, contract: Contract) -> bool:
         """Return whether a saved or announced step could serve `contract` at some snapshots."""
-        sources = [
-            _Source(item.step.tables, item.owners, item.snapshots, item.origins)
-            for item in self.list_saved_steps()
-        ]
+        sources = [_create_source(item) for item in self.list_saved_steps()]
         sources += [  # Their steps may not be planned yet
             _Source((), item.entry.contract.owners, item.snapshots, (create_origin(item.entry),))
             for item in self._computations
@@ -149,16 +180,48 @@ class SavedSteps:
             for origins in lineages
         )
 
-    async def find_reuse(self, contract: Contract, snapshots: Snapshots) -> Reuse | None:
+    def list_misses(
+        self,
+        contract: Contract,
+        snapshots: Snapshots,
+        steps: Sequence[SavedStep],
+        reuse: Reuse | None,
+    ) -> tuple[ReuseMiss, ...]:
+        """Explain a run that read none of `steps`, for those whose origins its member approved."""
+        misses, now = [], self._resources.environment.get_time()
+        for step in [*(reuse.sources if reuse else ()), *steps]:
+            source = _create_source(step)
+            reason: ReuseMissReason = "query_differs"
+            if not (
+                all(contract.requester in origin.approvers for origin in step.origins)
+                and source.admits(contract)
+                and source.has_tables(contract, snapshots)
+            ):
+                continue
+            if step.expires_at <= now:
+                reason = "expired"
+            elif reuse is not None and step in reuse.sources:
+                reason = reuse.miss_reason
+            elif not contract.conditions.allows_single_values:
+                reason = "min_group_size"
+            elif not step.is_readable(
+                self._resources.engine.steps.version, self._resources.hold.epoch
+            ) or any(map(self._resources.transport.is_suspected, step.list_holders())):
+                reason = "unavailable"
+            misses.append(ReuseMiss(step.label, reason))
+        first_misses = {miss.label: miss for miss in reversed(misses[:_MISS_COUNT_MAX])}
+        return tuple(reversed(first_misses.values()))
+
+    async def find_reuse(
+        self, contract: Contract, snapshots: Snapshots, is_exact: bool = True
+    ) -> Reuse | None:
         """Return a plan over steps whose nodes answer. Equal parameters, then newer steps win."""
         transport, now = self._resources.transport, self._resources.environment.get_time()
         usable = [
             item
             for item in self.list_saved_steps()
             if item.expires_at > now
-            and _Source(item.step.tables, item.owners, item.snapshots, item.origins).is_usable(
-                contract, snapshots
-            )
+            and _create_source(item).is_usable(contract, snapshots, is_exact)
             and item.is_readable(self._resources.engine.steps.version, self._resources.hold.epoch)
             and len(item.origins) < ORIGIN_COUNT_MAX
             and not any(

@@ -14,7 +14,7 @@ AGE_SECONDS_MIN = 30 * 86400.0
 # The records that every analysis adds. Stored archives rely on this set, so it must never shrink.
 _KINDS = frozenset(
     """
-    contract plan review endorsement decision coverage origin slot
+    contract plan review endorsement decision coverage origin slot saving_pin
     run proposed_outcome recipient receipt request intent
     permit permit_set release request_key target_size fence audit_index
     computed placement failure delivered result result_origin blob deletion issued_receipt

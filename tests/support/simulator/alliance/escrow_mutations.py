@@ -11,7 +11,8 @@ _RELEASES = "consent.permits.releases:ReleaseLog"
 _RESULTS = "escrow.results:ResultSender"
 _RELEASING = "protocol.releasing"
 _VERIFY = f"{_RELEASING}:verify_release"
-_USABLE = "escrow.store.saved_steps:_Source.is_usable"
+_SOURCE = "escrow.store.saved_steps:_Source"
+_CONFIRM = "escrow.reuse_checks:confirm_reuse"
 _GRAPH = "escrow.stages.graph:TaskGraph"
 _MERGE = "protocol.merging:verify_inputs"
 _CHECKS = "escrow.fetch.reductions:_stage_with_checks"
@@ -125,11 +126,12 @@ MUTATIONS = {
             )
         ],
         reuse_ignores_owners=[
-            Edit(_USABLE, "set(self.owners) != set(contract.owners)", "False"),
-            Edit(_USABLE, "in self.owners if", "in contract.owners if"),
+            Edit(f"{_SOURCE}.has_tables", "set(self.owners) != set(contract.owners)", "False"),
+            Edit(f"{_SOURCE}.has_tables", "in self.owners if", "in contract.owners if"),
+            Edit(f"{_SOURCE}.iter_other_snapshots", "in self.owners if", "in pins if"),
         ],
         reuse_ignores_approvers=[
-            Edit(_USABLE, "set(origin.approvers) <= set(contract.approvers) and", ""),
+            Edit(f"{_SOURCE}.admits", "set(origin.approvers) <= set(contract.approvers) and", ""),
             Edit(
                 f"{_RELEASING}:are_origins_permitted",
                 "approver in permits and",
@@ -145,14 +147,14 @@ MUTATIONS = {
             ),
             Edit("escrow.store.objects:check_retention", "step.expires_at <= now", "False"),
         ],
-        reuse_ignores_snapshots=[Edit(_USABLE, "!= saved_id", "is None")],
+        reuse_ignores_snapshots=[Edit(_CONFIRM, "all(outcomes)", "True")],
     ),
     **group_mutations(
         scenarios.revoke_origin,
         reuse_without_origin_permits=[
             Edit(
-                "escrow.jobs:Jobs._run_attempt",
-                "not are_origins_permitted(reuse.origins, permits)",
+                _CONFIRM,
+                "not are_origins_permitted(reuse.origins, execution.held.permits)",
                 "False",
             ),
             _KEY_WITHOUT_SHARES,

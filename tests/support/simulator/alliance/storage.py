@@ -62,6 +62,10 @@ class FakeStorage:
         paths = (Slice(member, table, snapshot_id, index, count).path for index in range(count))
         return tuple(PartFile(path, path, 0, b"") for path in paths)
 
+    async def find_tails(self, earlier_id, later_id):
+        """Every simulated load replaces its table."""
+        await self._reach_majority()
+
     def repair_on_corruption(self, parts):
         return nullcontext()
 

@@ -56,6 +56,12 @@ export function createTimeline(run) {
       run.escrow && createSubtext(`At the escrow ${run.escrow}`),
       run.reused_intermediates.length > 0 &&
         createSubtext(`Reused ${run.reused_intermediates.join(", ")}`),
+      run.reuse_misses.map((miss) => createSubtext(`Not reused: ${miss.label} (${miss.reason})`)),
+      run.inputs
+        .filter((input) => input.complete_through)
+        .map(({ owner, table, complete_through }) =>
+          createSubtext(`${owner}.${table} is complete through ${complete_through}`),
+        ),
       run.state === "running" && div({ class: "row" }, createWaitingBadges()),
     ),
     createStep(

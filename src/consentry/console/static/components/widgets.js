@@ -25,6 +25,7 @@ const TONES = {
     "release",
     "estimate",
     "precondition",
+    "comparison",
     "target_size",
     "join_keys",
     "key_check",

@@ -20,6 +20,7 @@ const KINDS = [
   "release",
   "estimate",
   "precondition",
+  "comparison",
   "target_size",
   "join_keys",
   "key_check",
@@ -56,7 +57,7 @@ const SECONDS_PER_DAY = 86400;
 function describeRecord({ kind, table, columns = [], destination, user, details = {} }) {
   if (["release", "estimate", "target_size", "join_keys", "key_check"].includes(kind))
     return [`${table} → ${destination}`, createSubtext(code(columns.join(", ")))];
-  if (kind === "precondition") return `${table} → ${destination}`;
+  if (kind === "precondition" || kind === "comparison") return `${table} → ${destination}`;
   if (kind === "delivery") return `Result → ${details.recipient}`;
   if (kind === "permit" && destination) return `Delivery of the result → ${details.recipient}`;
   if (details.is_reevaluation)
