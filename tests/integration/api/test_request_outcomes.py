@@ -96,7 +96,9 @@ class Cases:
 
     def approve_contract(self):
         arguments = {"contract_id": self.submit_pending_run().contract_id[:8]}
-        self._officer.apply_policy({**POLICY, "trusted_escrows": []})
+        # A plain approval then lacks the waiver. A violated limit would let any repeated proposal
+        # reject the contract for good.
+        self._officer.apply_policy({**POLICY, "tables": {self._name: {"min_group_size": 2}}})
         return Case(
             "officer",
             lambda: self._officer.apply_policy(POLICY),
