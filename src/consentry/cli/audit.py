@@ -90,6 +90,31 @@ def list_records(limit: int | None, is_csv: bool, **filters: Any) -> None:
 audit.params[:0] = [option for option in list_records.params if option.expose_value]
 
 
+@audit.command("usage")
+@_since_option
+@_until_option
+@click.option(
+    "--group-by",
+    default="requester,purpose",
+    show_default=True,
+    help="Any of requester, user, purpose, table, destination, day and month.",
+)
+def show_usage(**options: Any) -> None:
+    """Sum the member's decisions, releases and deliveries."""
+    totals = connect().get_usage(**options)
+    headers = [name.capitalize() for name in totals[0].group] if totals else []
+    headers += ["Approvals", "Rejections", "Releases", "Released", "Delivered"]
+    rows = (
+        (
+            *item.group.values(),
+            *map(str, (item.approval_count, item.rejection_count, item.release_count)),
+            *map(format_bytes, (item.released_bytes, item.delivered_bytes)),
+        )
+        for item in totals
+    )
+    print_result(totals, lambda: print_table(headers, rows))
+
+
 @audit.command()
 @click.argument("file", type=click.Path(dir_okay=False, path_type=Path))
 @_since_option

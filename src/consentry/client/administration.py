@@ -1,4 +1,4 @@
-"""What admins do: manage API tokens and check the nodes' health."""
+"""What admins do: manage API tokens, webhooks and hosted objects, and check the nodes' health."""
 
 import asyncio
 from collections.abc import Iterable
@@ -8,6 +8,13 @@ from consentry.client.session import ClientBase, quote
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import Role
 from consentry.wire.api import IssuedToken, NodeHealth, TokenInfo, TokenRequest, UserInfo
+from consentry.wire.operations import (
+    EvictionRequest,
+    HostedObject,
+    Webhook,
+    WebhookEvent,
+    WebhookRequest,
+)
 from consentry.wire.upgrades import FinalizeRequest, UpgradeStatus
 
 HEALTH_TIMEOUT_SECONDS = 4.0
@@ -32,6 +39,37 @@ class AdministrationMethods(ClientBase):
     async def revoke_token(self, token_id: str) -> TokenInfo:
         """Return once no node accepts the token."""
         return await self._session.request("DELETE", f"/v1/tokens/{quote(token_id)}", TokenInfo)
+
+    async def add_webhook(self, url: str, events: Iterable[WebhookEvent]) -> Webhook:
+        """Post later `events` to `url`. Only the returned object has the `secret`."""
+        body = WebhookRequest(url, tuple(events))
+        return await self._session.request("POST", "/v1/webhooks", Webhook, body=body)
+
+    async def list_webhooks(self) -> list[Webhook]:
+        return await self._session.request("GET", "/v1/webhooks", list[Webhook])
+
+    async def remove_webhook(self, webhook_id: str) -> Webhook:
+        return await self._session.request("DELETE", f"/v1/webhooks/{quote(webhook_id)}", Webhook)
+
+    async def list_hosted_objects(
+        self, *, requester: str | None = None, limit: int | None = None
+    ) -> list[HostedObject]:
+        """Return what this member stores as an escrow, largest first."""
+        query = {"requester": requester}
+        pages = self._session.iter_pages("/v1/hosted", HostedObject, query=query, limit=limit)
+        return [item async for item in pages]
+
+    async def evict_hosted_objects(
+        self, object_ids: Iterable[str] = (), *, requester: str | None = None
+    ) -> list[HostedObject]:
+        """Delete and return up to 1,000 objects by id, or all of a member or `<member>/<user>`."""
+        body, evicted = EvictionRequest(tuple(object_ids), requester), []
+        while True:
+            evicted += await self._session.request(
+                "POST", "/v1/hosted/evict", list[HostedObject], body=body
+            )
+            if not (requester and await self.list_hosted_objects(requester=requester, limit=1)):
+                return evicted
 
     async def get_upgrade_status(self) -> UpgradeStatus:
         """Return the active protocol version, each node's release, and the operator's next step."""

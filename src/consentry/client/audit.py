@@ -1,7 +1,8 @@
 """Client methods for auditors."""
 
 import asyncio
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Sequence
+from datetime import UTC, date, datetime
 from pathlib import Path
 
 import aiohttp
@@ -10,7 +11,16 @@ from consentry.client.endpoint import Endpoint
 from consentry.client.files import replace_file
 from consentry.client.session import ClientBase
 from consentry.client.worker_threads import run_in_thread
+from consentry.wire.api import Page
+from consentry.wire.operations import Usage, UsageField
 from consentry.wire.views import AuditRecord
+
+
+def _get_unix_time(value: float | date | None) -> float | None:
+    if not isinstance(value, date):
+        return value
+    time = datetime.fromisoformat(value.isoformat())
+    return time.replace(tzinfo=time.tzinfo or UTC).timestamp()
 
 
 class AuditMethods(ClientBase):
@@ -37,6 +47,28 @@ class AuditMethods(ClientBase):
             "order": "desc" if is_descending else "asc",
         }
         return self._session.iter_pages("/v1/audit", AuditRecord, query=query, limit=limit)
+
+    async def get_usage(
+        self,
+        *,
+        since: float | date | None = None,
+        until: float | date | None = None,
+        group_by: Sequence[UsageField] = ("requester", "purpose"),
+    ) -> list[Usage]:
+        """Sum decisions, releases and deliveries. A time without a zone is UTC."""
+        query: dict[str, str | float | None] = {
+            "since": _get_unix_time(since),
+            "until": _get_unix_time(until),
+            "group_by": group_by if isinstance(group_by, str) else ",".join(group_by),
+        }
+        totals: dict[tuple[str, ...], Usage] = {}
+        while True:
+            page = await self._session.request("GET", "/v1/audit/usage", Page[Usage], query=query)
+            for item in page.items:
+                totals.setdefault(tuple(item.group.values()), Usage(item.group)).add_usage(item)
+            if page.next_cursor is None:
+                return [totals[values] for values in sorted(totals)]
+            query["cursor"] = page.next_cursor
 
     async def export_audit(
         self, path: str | Path, *, since: float | None = None, until: float | None = None

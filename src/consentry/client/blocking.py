@@ -121,6 +121,7 @@ class Client(BlockingWrapper):
     apply_policy = wrap_coroutine(AsyncClient.apply_policy)
 
     iter_audit_records = wrap_iterator(AsyncClient.iter_audit_records)
+    get_usage = wrap_coroutine(AsyncClient.get_usage)
     export_audit = wrap_coroutine(AsyncClient.export_audit)
 
     list_tables = wrap_coroutine(AsyncClient.list_tables)
@@ -135,6 +136,11 @@ class Client(BlockingWrapper):
     create_token = wrap_coroutine(AsyncClient.create_token)
     list_tokens = wrap_coroutine(AsyncClient.list_tokens)
     revoke_token = wrap_coroutine(AsyncClient.revoke_token)
+    add_webhook = wrap_coroutine(AsyncClient.add_webhook)
+    list_webhooks = wrap_coroutine(AsyncClient.list_webhooks)
+    remove_webhook = wrap_coroutine(AsyncClient.remove_webhook)
+    list_hosted_objects = wrap_coroutine(AsyncClient.list_hosted_objects)
+    evict_hosted_objects = wrap_coroutine(AsyncClient.evict_hosted_objects)
     get_upgrade_status = wrap_coroutine(AsyncClient.get_upgrade_status)
     finalize_upgrade = wrap_coroutine(AsyncClient.finalize_upgrade)
     get_health = wrap_coroutine(AsyncClient.get_health)

@@ -8,7 +8,7 @@ from consentry.consent.permits.attempts import Attempts
 from consentry.consent.permits.releases import OpenRelease, ReleaseLog
 from consentry.consent.resources import Resources
 from consentry.escrow.messages import DeliveryClosedError, OpenDelivery, ReadDelivery, ResultChunk
-from consentry.escrow.store.objects import StoredResult, get_result_key
+from consentry.escrow.store.objects import EVICTED, StoredResult, get_result_key
 from consentry.ledger.interface import CLOSED_PREFIX
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import (
@@ -173,6 +173,7 @@ class ResultSender:
             conditions=result.conditions,
             row_count=result.row_count,
             deleted_at=deletion.time if deletion else None,
+            is_evicted=deletion is not None and deletion.value == encode(EVICTED),
         )
         check_members(resources.member, resources.environment.roster, result.approvers)
         permits = authenticate_permits(resources.signer, permit_set, result.approvers)

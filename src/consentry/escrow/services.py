@@ -31,7 +31,7 @@ def start_escrow(
     releases: ReleaseLog,
     limits: EscrowLimits,
     admission: Admission,
-) -> None:
+) -> ObjectStore:
     cancellations = Cancellations(resources)
     key_sender = KeySender(resources, releases)
     stager = Stager(resources, attempts, key_sender, admission.partition_bytes)
@@ -53,3 +53,4 @@ def start_escrow(
     pieces.start()
     store.start()
     StoreRequests(resources, store).start()
+    return store

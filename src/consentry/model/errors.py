@@ -19,6 +19,7 @@ class RefusalReason(StrEnum):
     EXECUTION_FAILED = "execution_failed"
     INPUT_UNAVAILABLE = "input_unavailable"
     NOT_RECIPIENT = "not_recipient"
+    RESULT_EVICTED = "result_evicted"
 
 
 class ErrorInfo(Struct, frozen=True, omit_defaults=True):

@@ -1,7 +1,6 @@
 """Wires the protocol services of one node. Production and the simulator both start here."""
 
 from collections.abc import Callable
-from functools import partial
 
 from consentry.consent.approval.approvals import Approvals
 from consentry.consent.approval.comparisons import Comparisons
@@ -34,7 +33,10 @@ from consentry.consent.rollback.routine_witnesses import RoutineWitnesses
 from consentry.consent.rollback.witnesses import Witnesses
 from consentry.escrow.admission import Admission, EscrowLimits
 from consentry.escrow.services import start_escrow
+from consentry.escrow.store.hosted import HostedObjects
 from consentry.ledger.interface import Ledger
+from consentry.node.webhook_sender import WebhookSender
+from consentry.node.webhooks import Webhooks
 from consentry.owner.fragments import FragmentSender
 from consentry.owner.request_keys import RequestKeys
 from consentry.owner.retained_outputs import RetainedOutputs
@@ -107,6 +109,14 @@ class Services:
         self.gateway = Gateway(resources, contracts, catalogs, drafter, coordinator)
         self.deliveries = Deliveries(resources, attempts, coordinator)
         self.leases = Leases(resources)
+        self.webhooks = Webhooks(resources)
+
+        def start_escrow_role() -> None:
+            store = start_escrow(
+                resources, contracts, self.policies, attempts, releases, limits, self.admission
+            )
+            self.hosted = HostedObjects(resources, store)
+
         self._start_functions: list[Callable[[], None]] = [
             resources.hold.start,
             resources.confirmed_time.start,
@@ -123,16 +133,7 @@ class Services:
             FragmentSender(
                 resources, contracts, releases, self.request_keys, retained_outputs
             ).start,
-            partial(
-                start_escrow,
-                resources,
-                contracts,
-                self.policies,
-                attempts,
-                releases,
-                limits,
-                self.admission,
-            ),
+            start_escrow_role,
             attempts.start,
             releases.start,
             self.removals.start,
@@ -148,6 +149,8 @@ class Services:
             self.revocations.start,
             self.deliveries.start,
             self.leases.start,
+            self.webhooks.start,
+            WebhookSender(resources).start,
         ]
 
     def start(self) -> None:

@@ -92,6 +92,7 @@ class ResultContent:
     conditions: Conditions  # Those that the result was checked against
     row_count: int
     deleted_at: float | None  # By the clock of the node that deleted it
+    is_evicted: bool = False  # Whether a user of the escrow deleted it
 
 
 # What would leave, as the sender's own ledger describes it
@@ -231,6 +232,9 @@ def _check_content(release: Release) -> None:
 def _check_result(escrow: str, result: ResultContent, permits: Mapping[str, Permit]) -> None:
     if not are_origins_permitted(result.origins, permits):
         raise PermissionDeniedError("the permits do not name every origin of the result")
+    if result.is_evicted:
+        message = f"the escrow {escrow} has evicted the result. Run the contract again."
+        raise RefusedError(RefusalReason.RESULT_EVICTED, escrow, message)
     if result.deleted_at is not None:
         if result.deleted_at >= result.expires_at:
             raise create_expired_error(escrow)

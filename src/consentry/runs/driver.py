@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.messages import Delegation, ReportApprovals
+from consentry.consent.outbox import create_notifications
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
 from consentry.escrow.messages import (
@@ -67,9 +68,12 @@ async def commit_outcome(
 ) -> Outcome:
     """Return the run's one outcome, which is `proposal` unless another was decided first."""
     record = resources.create_record(get_outcome_key(run_id), proposal)
-    marker = replace(record, key=get_proposal_key(run_id))
-    await request_outcome.authorize_write(Write((record,), (marker,)))
-    (chosen,) = await resources.ledger.decide([record], [marker])
+    appends = (
+        replace(record, key=get_proposal_key(run_id)),
+        *create_notifications(resources, ("run_ready", "run_refused"), run_id=run_id),
+    )
+    await request_outcome.authorize_write(Write((record,), appends))
+    (chosen,) = await resources.ledger.decide([record], appends)
     return decode(chosen.value, Outcome)
 
 

@@ -54,6 +54,8 @@ id, if any, as their subject.
 | `cold_start/<boot hash>`                 | Empty; open until the peers were asked       |
 | `witness_answer/<member>/<cold start>`   | Empty: that member has answered since        |
 | `witness_sent/<time>`                    | Empty: a peer has stored a routine witness   |
+| `webhook/<id>`                           | `Webhook`; open until removed                |
+| `notification/<digest>`                  | `Notification`; open until delivered         |
 | `event/<id>` *                           | `EventRecord`                                |
 | `audit_index/<field>=<value>/<time>`     | Empty; see `get_audit_index_fields`          |
 | `escrow_use/<escrow>/<time>`             | Escrow name; an approval names it until then |

@@ -186,6 +186,24 @@ class Cases:
             audit_kind="token_created",
         )
 
+    def add_webhook(self):
+        body = {"url": self._admin.profile.urls[0], "events": ["revocation_acknowledged"]}
+        return Case("admin", None, {}, body, audit_kind="webhook_added")
+
+    def remove_webhook(self):
+        webhook = self._admin.add_webhook(self._admin.profile.urls[0], ["revocation_acknowledged"])
+        return Case("admin", None, {"webhook_id": webhook.webhook_id}, audit_kind="webhook_removed")
+
+    def evict_hosted_objects(self):
+        def enable():
+            run = self.submit_pending_run()
+            self._officer.approve(run.contract_id)
+            run.fetch_result()
+
+        if self._admin.list_hosted_objects():
+            self._admin.evict_hosted_objects(requester=BANK)
+        return Case("admin", enable, {}, {"requester": BANK}, audit_kind="eviction")
+
     def revoke_token(self):
         token_id = self._admin.create_token(self._name, ["analyst"]).info.token_id
         return Case("admin", None, {"token_id": token_id}, audit_kind="token_revoked")

@@ -28,6 +28,7 @@ from consentry.consent.messages import (
     RequestApproval,
     WithdrawReview,
 )
+from consentry.consent.outbox import create_notifications
 from consentry.consent.permits.issuer import Permits, PermitWrite
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
@@ -289,6 +290,12 @@ class Approvals:
             records = [
                 self._contracts.create_record(entry),
                 resources.create_record(key, review, group=REVIEW_GROUP),
+                *create_notifications(
+                    resources,
+                    ("review_pending",),
+                    contract_id=entry.contract_id,
+                    requester=entry.contract.requester,
+                ),
             ]
             resources.charge_records([entry.contract.requester], records)
             await resources.ledger.append(records)

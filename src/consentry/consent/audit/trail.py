@@ -18,6 +18,7 @@ from consentry.consent.audit.records import (
     get_closure_key,
     get_key_prefix,
 )
+from consentry.consent.audit.usage import sum_usage
 from consentry.consent.contracts import get_contract_key
 from consentry.consent.permits.open_permits import get_permit_key
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
@@ -36,6 +37,7 @@ from consentry.wire.audit_export import (
     compute_line_hash,
 )
 from consentry.wire.consent import Permit
+from consentry.wire.operations import Usage, UsageField
 from consentry.wire.records import (
     ANY_RECIPIENT_TERM,
     AUDIT_INDEX_PERIOD_SECONDS,
@@ -53,6 +55,8 @@ from consentry.wire.views import AuditRecord
 
 # A batch occupies the event loop for a few milliseconds.
 BATCH_RECORD_COUNT = 250
+_USAGE_PAGE_RECORD_COUNT = 1000
+_USAGE_PREFIXES = (RELEASE_PREFIX, "decision/")
 # Releases up to 0.4.0 indexed all records of a stream under the period of its first one.
 _INDEX_OVERLAP_SECONDS = 5.0
 
@@ -115,6 +119,26 @@ class AuditLog:
             matches.sort(key=lambda record: (record.time, record.key), reverse=is_descending)
             del matches[limit:]
         return await add_contracts(await self._describe_records(matches), self._read_records)
+
+    async def read_usage(
+        self,
+        group_by: Sequence[UsageField],
+        since: float | None,
+        until: float | None,
+        cursor: tuple[float, str] | None,
+    ) -> tuple[list[Usage], tuple[float, str] | None]:
+        """Sum the records beyond `cursor`. Also return the next cursor, unless none remain."""
+        items: list[AuditRecord] = []
+        record_count, end = 0, math.inf if until is None else until
+        async for batch in self._iter_batches(None, "", cursor or (since or 0.0, ""), False):
+            records = [r for r in batch if r.time < end and r.key.startswith(_USAGE_PREFIXES)]
+            items += await self._describe_records(records)
+            record_count += len(batch)
+            is_last = len(batch) < BATCH_RECORD_COUNT or batch[-1].time >= end
+            cursor = None if is_last else (batch[-1].time, batch[-1].key)
+            if is_last or record_count >= _USAGE_PAGE_RECORD_COUNT:
+                break
+        return sum_usage(await add_contracts(items, self._read_records), group_by), cursor
 
     async def _describe_records(
         self, records: Sequence[Record], key_prefix: str = ""

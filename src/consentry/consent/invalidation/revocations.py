@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from consentry.consent.invalidation.coverage import Coverage, CoverageReport
 from consentry.consent.invalidation.holdings import Holdings
 from consentry.consent.invalidation.invalidator import Invalidation, Invalidator
+from consentry.consent.outbox import create_notifications
 from consentry.consent.resources import Resources
 from consentry.consent.rollback.older_attempts import OlderAttempts
 from consentry.consent.scopes import SCOPE_PREFIX, get_generation
@@ -318,6 +319,13 @@ class Revocations:
                 self._create_record(CLOSED_PREFIX + record.key, value),
                 *self._older_attempts.create_markers(record.key),
                 self._holdings.create_pending_deletion(target),
+                *create_notifications(
+                    resources,
+                    ("revocation_acknowledged",),
+                    kind=target.scope.kind,
+                    name=target.scope.name,
+                    generation=target.generation,
+                ),
             ]
 
         async def request_deletions() -> None:

@@ -10,6 +10,7 @@ from functools import partial
 
 from consentry.consent.resources import Resources
 from consentry.escrow.store.objects import (
+    EVICTED,
     OBJECT_TYPES,
     PARTIAL_OUTPUT_GROUP,
     RESULT_GROUP,
@@ -106,13 +107,18 @@ class ObjectStore:
             by_requester.setdefault(item.requester, []).append(item)
         return by_requester
 
-    async def evict_objects(self, objects: Iterable[StoredObject]) -> None:
+    async def evict_objects(
+        self, objects: Iterable[StoredObject], is_by_user: bool = False
+    ) -> None:
         """Like `delete_objects`, but send the receipts in the background."""
-        if reports := await self.delete_objects(objects):
+        if reports := await self.delete_objects(objects, cause=EVICTED if is_by_user else None):
             self._resources.tasks.start(send_reports(self._resources, reports))
 
     async def delete_objects(
-        self, objects: Iterable[StoredObject], withdrawal: Withdrawal = ("", ())
+        self,
+        objects: Iterable[StoredObject],
+        withdrawal: Withdrawal = ("", ()),
+        cause: str | None = None,
     ) -> list[Record]:
         """Delete `objects` on every node, and return their receipts, for `send_reports`.
 
@@ -126,11 +132,15 @@ class ObjectStore:
             await gather_or_cancel(map(self._resources.blobs.delete, blobs))
             local_objects = (item for item in batch if isinstance(item, LocalObject))
             await self._pieces.delete_pieces(p for item in local_objects for p in item.pieces)
-            for records in await gather_or_cancel(self._close_record(i, withdrawal) for i in batch):
+            for records in await gather_or_cancel(
+                self._close_record(item, withdrawal, cause) for item in batch
+            ):
                 reports += records
         return reports
 
-    async def _close_record(self, item: StoredObject, withdrawal: Withdrawal) -> list[Record]:
+    async def _close_record(
+        self, item: StoredObject, withdrawal: Withdrawal, cause: str | None
+    ) -> list[Record]:
         resources, (approver, withdrawn_ids) = self._resources, withdrawal
         reports = [
             record
@@ -138,7 +148,7 @@ class ObjectStore:
             if contract_id in withdrawn_ids
             for record in create_reports(resources, item, contract_id, [approver])
         ] or create_reports(resources, item, item.contract_id, item.receipt_recipients)
-        closure = resources.create_closure(item.key)
+        closure = resources.create_closure(item.key, cause)
         try:
             await resources.ledger.append([closure, *reports], [closure.key])
         except GuardError:  # Another call has deleted it, and has signed a receipt

@@ -17,6 +17,7 @@ from consentry.wire.retention import KeyContext, RetentionTerm
 from consentry.wire.saved_steps import StepPiece, StepUnavailableError
 from consentry.wire.storage import Blob
 
+EVICTED = "evicted"  # The closure of an object that a user of the escrow has deleted
 RESULT_GROUP = "result"
 RESULT_TOPIC = "result"
 RESULT_ORIGIN_TOPIC = "result_origin"

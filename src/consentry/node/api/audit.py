@@ -1,16 +1,18 @@
 """Routes of the audit trail."""
 
-from typing import Annotated, Literal
+from typing import Annotated, Literal, get_args
 
 from aiohttp import web
 from msgspec import Meta
 
 from consentry.consent.audit.filters import check_names, check_period
 from consentry.consent.audit.trail import AuditLog
+from consentry.model.errors import InvalidRequestError
 from consentry.node.api.contract_ids import resolve_contract_id
-from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
+from consentry.node.api.routing import Call, Limit, Router, create_page, format_cursor, parse_cursor
 from consentry.wire.api import Page
 from consentry.wire.audit_export import EXPORT_MEDIA_TYPE
+from consentry.wire.operations import Usage, UsageField
 from consentry.wire.views import AuditRecord
 
 UnixTime = Annotated[float, Meta(ge=0, le=2**40)]
@@ -64,6 +66,29 @@ async def list_audit_records(
             member_names=[member.name for member in call.context.environment.roster],
         )
     return create_page(records, limit, lambda record: (record.time, record.key))
+
+
+@router.route("GET", "/v1/audit/usage", roles=("auditor", "officer"))
+async def get_usage(
+    call: Call,
+    group_by: str = "requester,purpose",
+    since: UnixTime | None = None,
+    until: UnixTime | None = None,
+    cursor: str | None = None,
+) -> Page[Usage]:
+    """Sum decisions, releases and deliveries. A page covers part of the period: add up all pages.
+
+    `group_by` lists any of requester, user, purpose, table, destination, day and month.
+    """
+    check_period(since, until)
+    known = {name: name for name in get_args(UsageField)}
+    names = dict.fromkeys(filter(None, map(str.strip, group_by.split(","))))
+    if unknown := [name for name in names if name not in known]:
+        raise InvalidRequestError(f"group_by has {unknown[0]!r}; expected {', '.join(known)}")
+    items, position = await _create_audit_log(call).read_usage(
+        [known[name] for name in names], since, until, parse_cursor(cursor)
+    )
+    return Page(items, position and format_cursor(position))
 
 
 @router.route("GET", "/v1/audit/export", roles=("auditor",), response_media_type=EXPORT_MEDIA_TYPE)

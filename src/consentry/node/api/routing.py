@@ -117,8 +117,12 @@ class Router:
         return register
 
 
+def format_cursor(position: tuple[float, str]) -> str:
+    return "{!r}_{}".format(*position)
+
+
 def parse_cursor(cursor: str | None) -> tuple[float, str] | None:
-    """Return the (time, key) position that `create_page` encoded in `cursor`."""
+    """Return the (time, key) position that `format_cursor` encoded in `cursor`."""
     if cursor is None:
         return None
     time, _, key = cursor.partition("_")
@@ -137,5 +141,4 @@ def create_page(
     """Wrap `items`, which are the end of the list if there are fewer than `limit`."""
     if len(items) < limit:
         return Page(list(items), None, tuple(unavailable_members))
-    time, key = get_position(items[-1])
-    return Page(list(items), f"{time!r}_{key}", tuple(unavailable_members))
+    return Page(list(items), format_cursor(get_position(items[-1])), tuple(unavailable_members))

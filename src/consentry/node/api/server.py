@@ -34,6 +34,8 @@ ROUTE_MODULES = (
     "roster",
     "upgrade",
     "tokens",
+    "hosted",
+    "webhooks",
     "sign_in",
     "health",
     "console",

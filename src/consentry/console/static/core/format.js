@@ -65,3 +65,9 @@ export function formatTitle(title) {
 export function formatWait(member, reason) {
   return reason ? `${member} (${WAIT_DESCRIPTIONS[reason] ?? reason})` : member;
 }
+
+/** Convert the dates of a form, both inclusive, to the API's `since` and `until`. */
+export function parsePeriod({ first_day, last_day }) {
+  const parseDay = (text, offsetSeconds) => (text ? Date.parse(text) / 1000 + offsetSeconds : null);
+  return { since: parseDay(first_day, 0), until: parseDay(last_day, 86400) };
+}

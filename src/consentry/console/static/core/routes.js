@@ -30,6 +30,9 @@ export const ROUTES = [
     roles: ["analyst", ...REVIEWERS, "admin"],
   },
   { section: "Oversight", path: "audit", label: "Audit log", roles: REVIEWERS },
+  { section: "Oversight", path: "usage", label: "Usage", roles: REVIEWERS },
+  { section: "Oversight", path: "hosted", label: "Hosted", roles: [...REVIEWERS, "admin"] },
+  { section: "Oversight", path: "webhooks", label: "Webhooks", roles: ["auditor", "admin"] },
   { section: "Oversight", path: "tables", label: "Our tables", roles: [...REVIEWERS, "admin"] },
   { section: "Oversight", path: "health", label: "Health" },
 ];

@@ -9,7 +9,7 @@ import {
   createSubtext,
 } from "../components/widgets.js";
 import { saveFile, tags } from "../core/dom.js";
-import { formatBytes, formatLabel, formatNames, formatTime } from "../core/format.js";
+import { formatBytes, formatLabel, formatNames, formatTime, parsePeriod } from "../core/format.js";
 import { encodeQuery, sendRequest, throwTransferError } from "../core/http.js";
 import { openRoute } from "../core/router.js";
 import { getToken, hasRole, session } from "../core/session.js";
@@ -42,6 +42,9 @@ const KINDS = [
   "table_add_column",
   "table_delete",
   "table_drop",
+  "eviction",
+  "webhook_added",
+  "webhook_removed",
   "token_created",
   "token_revoked",
   "roster_change",
@@ -52,7 +55,6 @@ const KINDS = [
   "hold_confirmed",
   "hold_ended",
 ];
-const SECONDS_PER_DAY = 86400;
 
 function describeRecord({ kind, table, columns = [], destination, user, details = {} }) {
   if (["release", "estimate", "target_size", "join_keys", "key_check"].includes(kind))
@@ -142,11 +144,6 @@ function createFilterForm(query) {
       a({ class: "button", href: "#/audit" }, "Clear"),
     ),
   );
-}
-
-function parsePeriod({ first_day, last_day }) {
-  const parseDay = (text, offsetSeconds) => (text ? Date.parse(text) / 1000 + offsetSeconds : null);
-  return { since: parseDay(first_day, 0), until: parseDay(last_day, SECONDS_PER_DAY) };
 }
 
 /** The export has every record of the dates in `form`, since its hash chain allows no gaps. */

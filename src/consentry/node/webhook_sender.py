@@ -1,0 +1,118 @@
+"""Posts the outbox's notifications in the Standard Webhooks format, each at least once.
+
+One node sends a notification at once. Each other node sends it too if it is still open later.
+"""
+
+import asyncio
+import base64
+import hmac
+import logging
+from datetime import UTC, datetime
+
+import aiohttp
+import msgspec
+
+from consentry.consent.outbox import NOTIFICATION_GROUP, Notification
+from consentry.consent.resources import Resources
+from consentry.ledger.interface import CLOSED_PREFIX, Record
+from consentry.model.encoding import decode
+from consentry.model.errors import UnavailableError
+from consentry.node.webhooks import SECRET_PREFIX, get_webhook_key
+from consentry.runs.driver import read_outcome
+from consentry.runtime.tasks import Backoff
+from consentry.wire.operations import Webhook
+from consentry.wire.runs import Outcome, get_outcome_key
+
+_TIMEOUT_SECONDS = 15.0
+_TAKEOVER_SECONDS = 5.0  # For each node that precedes this one
+_RETRY_SECONDS_MAX = 60.0
+_DECISION_SECONDS = 0.2  # Reading an outcome earlier would compete with its decision.
+
+_logger = logging.getLogger(__name__)
+
+
+def create_headers(secret: str, message_id: str, timestamp: int, body: bytes) -> dict[str, str]:
+    key = base64.b64decode(secret.removeprefix(SECRET_PREFIX))
+    signature = hmac.digest(key, f"{message_id}.{timestamp}.".encode() + body, "sha256")
+    return {
+        "Content-Type": "application/json",
+        "webhook-id": message_id,
+        "webhook-timestamp": str(timestamp),
+        "webhook-signature": f"v1,{base64.b64encode(signature).decode()}",
+    }
+
+
+class WebhookSender:
+    def __init__(self, resources: Resources) -> None:
+        self._resources = resources
+        self._queues: dict[str, asyncio.Queue[Record]] = {}  # By webhook id
+
+    def start(self) -> None:
+        ledger = self._resources.ledger
+        ledger.add_listener(f"{NOTIFICATION_GROUP}/", self._schedule_record)
+        for record in sorted(ledger.list_open_local(NOTIFICATION_GROUP), key=lambda r: r.time):
+            self._schedule_record(record)
+
+    def _schedule_record(self, record: Record) -> None:
+        environment, notification = self._resources.environment, decode(record.value, Notification)
+        if (queue := self._queues.get(notification.webhook_id)) is None:
+            queue = self._queues[notification.webhook_id] = asyncio.Queue()
+            self._resources.tasks.start(self._send_queue(queue))
+        node_count = len(environment.roster.get_member(environment.member).nodes)
+        rank = (int(record.key[-8:], 16) + environment.node.index) % node_count
+        delay_seconds = rank * _TAKEOVER_SECONDS + _DECISION_SECONDS * (
+            "run_ready" in notification.events
+        )
+        asyncio.get_running_loop().call_later(delay_seconds, queue.put_nowait, record)
+
+    async def _send_queue(self, queue: asyncio.Queue[Record]) -> None:
+        resources, backoff = self._resources, None
+        async with aiohttp.ClientSession(
+            timeout=aiohttp.ClientTimeout(_TIMEOUT_SECONDS), cookie_jar=aiohttp.DummyCookieJar()
+        ) as session:
+            while True:
+                record = await queue.get()
+                try:
+                    if resources.ledger.get_local(CLOSED_PREFIX + record.key) is None:
+                        await self._send_record(session, record)
+                        resources.ledger.publish([resources.create_closure(record.key)])
+                        backoff = None
+                except (UnavailableError, aiohttp.ClientError, TimeoutError, UnicodeError) as error:
+                    _logger.warning("%s was not delivered: %r", record.key, error)
+                    queue.put_nowait(record)  # Last, so that it blocks no other notification
+                    backoff = backoff or Backoff(
+                        resources.environment.random, 0.5, _RETRY_SECONDS_MAX
+                    )
+                    await backoff.sleep()
+
+    async def _send_record(self, session: aiohttp.ClientSession, record: Record) -> None:
+        resources, notification = self._resources, decode(record.value, Notification)
+        key = get_webhook_key(notification.webhook_id)
+        records = await resources.ledger.read([key, CLOSED_PREFIX + key])
+        if list(records) != [key]:
+            return
+        webhook, data = decode(records[key].value, Webhook), notification.data
+        event = notification.events[0]
+        if event == "run_ready":
+            run_id = str(data["run_id"])
+            stored = resources.ledger.get_local(get_outcome_key(run_id))
+            outcome = (
+                decode(stored.value, Outcome) if stored else await read_outcome(resources, run_id)
+            )
+            if outcome is None:
+                raise UnavailableError(f"run {run_id} has no outcome yet")
+            if outcome.refusal is not None:
+                event, data = "run_refused", data | {"reason": outcome.refusal.reason or ""}
+        if event not in webhook.events:
+            return
+        time = datetime.fromtimestamp(record.time, UTC)
+        data = {"member": resources.member, **data}
+        body = msgspec.json.encode({"type": event, "timestamp": time, "data": data})
+        assert webhook.secret is not None
+        message_id, now = f"msg_{record.key.partition('/')[2]}", resources.environment.get_time()
+        headers = create_headers(webhook.secret, message_id, int(now), body)
+        async with session.post(
+            webhook.url, data=body, headers=headers, allow_redirects=False
+        ) as response:
+            if not 200 <= response.status < 300:
+                raise UnavailableError(f"webhook {webhook.webhook_id} answered {response.status}")
