@@ -128,7 +128,8 @@ def load_table(
 ) -> None:
     """Atomically load SOURCE into the table NAME.
 
-    SOURCE is a Parquet file, a CSV file (also .gz, .bz2, .zst or .lz4), or a postgresql:// URI.
+    SOURCE is a Parquet, CSV or JSON Lines file, a directory or quoted glob of them, or a Delta or
+    Iceberg table, as a path or an s3:// URL. It can also be a postgresql:// URI.
     """
     from consentry.client.loading.options import CsvOptions, PostgresSource
 

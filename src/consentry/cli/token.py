@@ -40,7 +40,7 @@ def token() -> None:
 @click.option(
     "--role",
     "roles",
-    type=click.Choice(["analyst", "officer", "auditor", "admin"]),
+    type=click.Choice(["analyst", "officer", "auditor", "admin", "loader"]),
     multiple=True,
     required=True,
     help="May be repeated.",

@@ -7,7 +7,8 @@ from msgspec import Struct
 
 from consentry.model.errors import NotFoundError, PermissionDeniedError
 
-Role = Literal["analyst", "officer", "auditor", "admin"]
+Role = Literal["analyst", "officer", "auditor", "admin", "loader"]
+LOADING_ROLES: tuple[Role, ...] = ("admin", "loader")
 
 
 class NodeId(Struct, frozen=True, order=True, array_like=True):

@@ -28,7 +28,7 @@ from consentry.model.errors import (
     RefusalReason,
     RefusedError,
 )
-from consentry.model.identity import User
+from consentry.model.identity import LOADING_ROLES, User
 from consentry.model.part_files import PartFile
 from consentry.runtime.environment import Environment
 from consentry.runtime.tasks import TaskSet
@@ -152,7 +152,7 @@ class TableStore:
         byte_count: int = 0,
     ) -> UploadedPart:
         """Validate a Parquet file, and return once a majority of nodes has synced it."""
-        user.require_role("admin")
+        user.require_role(*LOADING_ROLES)
         name = None if table is None else normalize_table_name(table)
         await self._blobs.check_space(byte_count)
         part = (await self._parts.receive(chunks, name, outcome)).part
@@ -165,14 +165,14 @@ class TableStore:
 
     async def discard_unused_parts(self, user: User, part_ids: Sequence[str]) -> None:
         """Delete those of the uploaded parts that no load has added to a table."""
-        user.require_role("admin")
+        user.require_role(*LOADING_ROLES)
         await self._retirement.discard_uploads(await self._parts.read_uploads(part_ids))
 
     async def load_table(
         self, user: User, name: str, request: LoadRequest, outcome: RequestOutcome = UNRECORDED
     ) -> TableInfo:
         """Make the parts of `request` visible atomically, once per idempotency key."""
-        user.require_role("admin")
+        user.require_role(*LOADING_ROLES)
         name = normalize_table_name(name)
         if len(set(request.part_ids)) < len(request.part_ids):
             raise InvalidRequestError("part_ids names a part more than once")

@@ -42,41 +42,53 @@ def needs_conversion(path: Path) -> bool:
     )
 
 
-def open_parquet(workspace: Workspace, path: Path) -> Source:
+def is_parquet(path: Path) -> bool:
+    if not path.is_file():
+        return False
+    with path.open("rb") as file:
+        return path.suffix.lower() == ".parquet" or file.read(5) == b"PAR1\x15"
+
+
+def read_parquet(workspace: Workspace, path: Path) -> tuple[pyarrow.Table, dict[int, str]]:
+    """Return the file's exact values, and why some of its columns cannot be loaded."""
     check_page_checksums(path)
     descriptions, range_indexes = find_inexact_columns(path), _read_range_indexes(path)
-    if descriptions or range_indexes:
-        has_nanoseconds = any("nanoseconds" in description for description in descriptions.values())
-        if has_nanoseconds and exceeds_nanosecond_range(path):
-            raise InvalidRequestError(
-                "the file's INT96 timestamps have both nanoseconds and years outside 1677 to "
-                "2262, which no type stores together. Export them in microseconds"
-            )
-        unit = "ns" if has_nanoseconds else "us"
-        with pyarrow.parquet.ParquetFile(path, coerce_int96_timestamp_unit=unit) as file:
-            batches = file.iter_batches()
-            reader = pyarrow.RecordBatchReader.from_batches(file.schema_arrow, batches)
-            table = spool_stream(workspace, reader)
-            for name, data_type in find_pandas_time_types(file).items():
-                index = table.column_names.index(name)
-                table = table.set_column(index, name, restore_pandas_times(table[index], data_type))
-            written_types = find_zoned_int96_types(file) | find_categorical_duration_types(file)
-            for name, data_type in written_types.items():
-                index = table.column_names.index(name)
-                table = table.set_column(index, name, table[index].cast(data_type))
-        for name, values in range_indexes.items():
-            table = table.append_column(
-                name, pyarrow.arange(values.start, values.stop, values.step)
-            )
-        problems = {}
-        for name in find_julian_columns(path):
+    has_nanoseconds = any("nanoseconds" in description for description in descriptions.values())
+    if has_nanoseconds and exceeds_nanosecond_range(path):
+        raise InvalidRequestError(
+            "the file's INT96 timestamps have both nanoseconds and years outside 1677 to "
+            "2262, which no type stores together. Export them in microseconds"
+        )
+    unit = "ns" if has_nanoseconds else "us"
+    with pyarrow.parquet.ParquetFile(path, coerce_int96_timestamp_unit=unit) as file:
+        batches = file.iter_batches()
+        reader = pyarrow.RecordBatchReader.from_batches(file.schema_arrow, batches)
+        table = spool_stream(workspace, reader)
+        for name, data_type in find_pandas_time_types(file).items():
             index = table.column_names.index(name)
-            try:
-                table = table.set_column(index, name, _convert_julian_dates(table[index]))
-            except ValueError as error:
-                problems[index] = f"Spark wrote it in its legacy calendar, and {error}"
+            table = table.set_column(index, name, restore_pandas_times(table[index], data_type))
+        written_types = find_zoned_int96_types(file) | find_categorical_duration_types(file)
+        for name, data_type in written_types.items():
+            index = table.column_names.index(name)
+            table = table.set_column(index, name, table[index].cast(data_type))
+    for name, values in range_indexes.items():
+        table = table.append_column(name, pyarrow.arange(values.start, values.stop, values.step))
+    problems = {}
+    for name in find_julian_columns(path):
+        index = table.column_names.index(name)
+        try:
+            table = table.set_column(index, name, _convert_julian_dates(table[index]))
+        except ValueError as error:
+            problems[index] = f"Spark wrote it in its legacy calendar, and {error}"
+    return table, problems
+
+
+def open_parquet(workspace: Workspace, path: Path) -> Source:
+    if find_inexact_columns(path) or _read_range_indexes(path):
+        table, problems = read_parquet(workspace, path)
         source = open_table(workspace, table)
         return replace(source, problems={**source.problems, **problems})
+    check_page_checksums(path)
     names = pyarrow.parquet.read_schema(path).names
     # DuckDB would interpret `*`, `[` and `name=value` in the original path.
     link = workspace.directory / "source.parquet"
@@ -105,7 +117,8 @@ def spool_stream(workspace: Workspace, reader: pyarrow.RecordBatchReader) -> pya
             writer.write_batch(batch)
             row_count += batch.num_rows
             workspace.report_progress(LoadProgress("reading", row_count))
-    return pyarrow.ipc.open_stream(pyarrow.memory_map(str(copy.path))).read_all()
+    with pyarrow.memory_map(str(copy.path)) as file:  # The mapping outlives the descriptor.
+        return pyarrow.ipc.open_stream(file).read_all()
 
 
 def open_table(workspace: Workspace, table: pyarrow.Table) -> Source:

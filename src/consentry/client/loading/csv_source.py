@@ -52,7 +52,7 @@ from consentry.model.sql import quote_literal
 
 _HEAD_LINE_COUNT = 100
 _COPY_CHARACTER_COUNT = 4 << 20
-_CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
+CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 _UNDECODED_PATTERN = re.compile("[\udc80-\udcff]")
 
 
@@ -66,7 +66,7 @@ def open_csv(
     # Undecodable bytes are carried along, so that the error can name their line.
     with (
         check_unchanged(path),
-        pyarrow.input_stream(path, _CODECS.get(path.suffix.lower())) as stream,
+        pyarrow.input_stream(path, CODECS.get(path.suffix.lower())) as stream,
         io.TextIOWrapper(stream, options.encoding, "surrogateescape", "") as file,
         workspace.create_copy("rows.csv") as rows_file,
     ):

@@ -84,10 +84,13 @@ class TableMethods(ClientBase):
         idempotency_key: str | None = None,
         on_progress: ProgressCallback | None = None,
     ) -> TableInfo:
-        """Load `data` atomically, and return the table's new snapshot. Needs the admin role.
+        """Load `data` atomically, and return the table's new snapshot. Needs admin or loader.
 
-        `data` is the path of a Parquet or CSV file, a `PostgresSource`, a pandas or Polars data
-        frame, or an Arrow table or stream. `rename` maps its column names to the table's, `columns`
+        `data` is the path or `s3://` URL of a Parquet, CSV or JSON Lines file, a directory or glob
+        of them, or a Delta or Iceberg table; a `PostgresSource`; a pandas or Polars data frame; or
+        an Arrow table or stream.
+
+        `rename` maps its column names to the table's, `columns`
         selects some of the renamed columns, and `schema` gives some of them a DuckDB type.
         `derive` maps new or replaced columns to SQL expressions over the renamed ones.
         `time_zone`, such as "Europe/Berlin", is that of the times without a UTC offset. A value

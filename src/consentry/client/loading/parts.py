@@ -15,11 +15,17 @@ import pyarrow
 import pyarrow.parquet
 from fsspec.implementations.memory import MemoryFileSystem
 
-from consentry.client.loading.arrow_source import needs_conversion, open_parquet, open_table
+from consentry.client.loading.arrow_source import (
+    is_parquet,
+    needs_conversion,
+    open_parquet,
+    open_table,
+)
 from consentry.client.loading.column_names import ColumnNames
 from consentry.client.loading.csv_source import open_csv
 from consentry.client.loading.date_columns import restrict_date_format
 from consentry.client.loading.derivation import derive_columns
+from consentry.client.loading.file_sets import is_file_set, open_file_set
 from consentry.client.loading.frame_source import open_frame
 from consentry.client.loading.ignored_options import check_layout_options, list_given_options
 from consentry.client.loading.options import (
@@ -63,9 +69,10 @@ def iter_parts(
 ) -> Generator[EncodedPart]:
     """Yield at least one part. `table` is the existing table if the load appends to one."""
     if isinstance(data, str | os.PathLike):
-        data = Path(data)
+        location = os.fspath(data)
+        data = location if is_file_set(location) else Path(location)
     # A Parquet file is read until the last part. Other sources are copied first.
-    with check_unchanged(data) if isinstance(data, Path) and _is_parquet(data) else nullcontext():
+    with check_unchanged(data) if isinstance(data, Path) and is_parquet(data) else nullcontext():
         yield from _encode_parts(data, mapping, csv_options, table, report_progress)
 
 
@@ -79,7 +86,7 @@ def _encode_parts(
     try:
         is_unmapped = table is None and not any(vars(mapping).values())
         is_unmapped &= not list_given_options(csv_options)
-        if is_unmapped and isinstance(data, Path) and _is_parquet(data):
+        if is_unmapped and isinstance(data, Path) and is_parquet(data):
             row_count = pyarrow.parquet.read_metadata(data).num_rows
             is_small = row_count <= PART_ROWS_TARGET and data.stat().st_size <= PART_BYTES_TARGET
             if is_small and not needs_conversion(data):
@@ -129,13 +136,6 @@ def _connect(directory: str) -> duckdb.DuckDBPyConnection:
     return connection
 
 
-def _is_parquet(path: Path) -> bool:
-    if not path.is_file():
-        return False
-    with path.open("rb") as file:
-        return path.suffix.lower() == ".parquet" or file.read(5) == b"PAR1\x15"
-
-
 def _list_known_names(mapping: ColumnMapping, table: TableInfo | None) -> set[str]:
     table_names = [column.name for column in table.columns] if table else []
     names = [*mapping.rename, *mapping.columns, *mapping.schema, *table_names]
@@ -145,7 +145,9 @@ def _list_known_names(mapping: ColumnMapping, table: TableInfo | None) -> set[st
 def _open_source(
     workspace: Workspace, data: object, csv_options: CsvOptions, known_names: set[str]
 ) -> Source:
-    if isinstance(data, Path) and not _is_parquet(data):
+    if isinstance(data, str):
+        return open_file_set(workspace, data, csv_options, known_names)
+    if isinstance(data, Path) and not is_parquet(data):
         return open_csv(workspace, data, csv_options, known_names)
     check_layout_options(csv_options)
     return replace(_open_typed_source(workspace, data), text_options=csv_options)

@@ -25,7 +25,9 @@ class Workspace:
     copies: list[TemporaryCopy] = field(default_factory=list)  # Verified after the last part
 
     def create_copy(self, name: str) -> TemporaryCopy:
-        self.copies.append(copy := TemporaryCopy(self.directory / name))
+        self.copies.append(
+            copy := TemporaryCopy(self.directory / f"{len(self.copies) or ''}{name}")
+        )
         return copy
 
 

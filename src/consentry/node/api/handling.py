@@ -39,6 +39,7 @@ _logger = logging.getLogger(__name__)
 USER_REQUESTS_PER_SECOND = 2000
 USER_OPEN_REQUESTS_MAX = 2048
 
+_LOADER_PATHS = ("/v1/table", "/v1/user", "/v1/sign-out", "/v1/health")
 _ANONYMOUS = User("", frozenset())
 _HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
 
@@ -151,6 +152,8 @@ class RouteDispatcher:
             raise errors.PermissionDeniedError(
                 f"user {user.name} needs the role {' or '.join(route.roles)}"
             )
+        if user.roles == {"loader"} and not route.path.startswith(_LOADER_PATHS):
+            raise errors.PermissionDeniedError(f"user {user.name} can only load tables")
         if route.is_rate_limited:
             self._rate_limiter.acquire(user.name)
             if self._open_request_counts[user.name] >= USER_OPEN_REQUESTS_MAX:

@@ -18,6 +18,7 @@ from consentry.contracts.table_rules import (
     UploadedPart,
 )
 from consentry.model.errors import InvalidRequestError, UnavailableError
+from consentry.model.identity import LOADING_ROLES
 from consentry.node.api.routing import Call, Router
 from consentry.node.purge_completion import complete_purge
 from consentry.wire.api import Name
@@ -35,7 +36,7 @@ async def list_tables(call: Call) -> list[TableInfo]:
     return list((await call.context.tables.list_tables()).values())
 
 
-@router.route("POST", "/v1/table-parts", roles=("admin",), request_media_type=PARQUET_MEDIA_TYPE)
+@router.route("POST", "/v1/table-parts", roles=LOADING_ROLES, request_media_type=PARQUET_MEDIA_TYPE)
 async def upload_part(call: Call, table: Name | None = None) -> UploadedPart:
     """Upload one Parquet file of at most 256 MiB. It is invisible until a load names it.
 
@@ -50,13 +51,13 @@ async def upload_part(call: Call, table: Name | None = None) -> UploadedPart:
     return part
 
 
-@router.route("POST", "/v1/table-parts/deletions", roles=("admin",))
+@router.route("POST", "/v1/table-parts/deletions", roles=LOADING_ROLES)
 async def delete_parts(call: Call, body: PartDeletionRequest) -> None:
     """Delete the uploaded parts of a failed load. A part that any load has used is kept."""
     await call.context.tables.discard_unused_parts(call.user, body.part_ids)
 
 
-@router.route("POST", "/v1/tables/{name}/loads", roles=("admin",))
+@router.route("POST", "/v1/tables/{name}/loads", roles=LOADING_ROLES)
 async def load_table(call: Call, name: str, body: LoadRequest) -> TableInfo:
     """Atomically append or upsert uploaded parts, or replace a table's contents with them."""
     table = await call.context.tables.load_table(call.user, name, body, call.outcome)
