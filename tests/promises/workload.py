@@ -12,13 +12,14 @@ import duckdb
 import msgspec
 
 import consentry
+from consentry.model.errors import UnavailableError
 from tests.promises import model
 from tests.promises.cluster import NODE_COUNT
 from tests.promises.model import BANKS
 
 _TIMEOUT_SECONDS = 90
 _BATCH_ROW_COUNT = 2500
-_CHANGE_MODES = ["append"] * 8 + ["delete", "purge", "undo", "replace"]
+_CHANGE_MODES = ["append"] * 8 + ["upsert"] * 3 + ["delete", "purge", "undo", "replace"]
 
 
 def create_policy(bank):
@@ -71,7 +72,7 @@ class Workload:
     def run_load(self, seed, duration_seconds, analyst_count, has_faults):
         actors = [(self._run_analysis, 0.1)] * analyst_count
         actors += [(self._repeat_calls, 0.5), (self._revoke_scope, 4)]
-        actors += [(self._change_payments, 6, bank) for bank in BANKS]
+        actors += [(self._change_payments, 3, bank) for bank in BANKS]
         actors += [(self._review_contracts, 0.7, bank) for bank in BANKS]
         actors += [(self._inject_fault, 4)] * has_faults
 
@@ -218,7 +219,7 @@ class Workload:
                 try:
                     result = function()
                     break
-                except (TimeoutError, consentry.UnavailableError, consentry.RevocationPendingError):
+                except (TimeoutError, UnavailableError, consentry.RevocationPendingError):
                     if time.time() > event["start"] + _TIMEOUT_SECONDS:
                         raise
         return None if "error" in event else result
@@ -233,6 +234,8 @@ class Workload:
             if changes[-1]["mode"] != "append":
                 return
             fields = {"undone_version": len(changes) - 1}
+        elif mode == "upsert":  # Of rows that an earlier change may have loaded
+            fields["first_id"] = random.randrange(len(changes)) * 10_000 + random.randrange(20)
         elif mode == "replace":
             fields = {"day": 5, "row_count": 3 * _BATCH_ROW_COUNT}
         self._change_table(bank, "payments", mode, **fields)
@@ -253,7 +256,8 @@ class Workload:
                 return admin.delete_rows(table, change["where"], purge=mode == "purge")
             with duckdb.connect() as database:
                 rows = database.sql(model.select_payments(bank, change)).to_arrow_table()
-            return admin.load_table(table, rows, mode, idempotency_key=f"load_{len(changes)}")
+            key = ["id"] if mode == "upsert" else ()
+            return admin.load_table(table, rows, mode, key=key, idempotency_key=str(len(changes)))
 
         result = self._retry_call("change", change, send_change)
         assert result, f"{change} was not acknowledged; the history has the error"
