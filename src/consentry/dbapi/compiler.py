@@ -2,6 +2,7 @@
 
 import hashlib
 import re
+from decimal import Decimal
 from typing import Any
 
 from sqlalchemy import types
@@ -65,6 +66,12 @@ class Compiler(base.PGCompiler):
         if bindparam.expanding and not options.get("literal_binds"):
             options["literal_execute"] = True
         return super().visit_bindparam(bindparam, **options)  # type: ignore[no-untyped-call]
+
+    def render_literal_value(self, value: Any, type_: Any) -> Any:
+        """The literal of an `Integer` would truncate 2.5, and so match the rows that have 2."""
+        if isinstance(value, float | Decimal) and isinstance(type_, types.Integer):
+            type_ = types.Numeric()
+        return super().render_literal_value(value, type_)  # type: ignore[no-untyped-call]
 
     def bindparam_string(self, name: str, **options: Any) -> str:  # type: ignore[override]
         if not PARAMETER_NAME.fullmatch(name):

@@ -4,7 +4,8 @@ from collections.abc import Sequence
 from types import ModuleType
 from typing import Any, get_origin, get_type_hints
 
-from sqlalchemy import exc
+from sqlalchemy import exc, types
+from sqlalchemy.dialects.postgresql import INTERVAL
 from sqlalchemy.engine import URL, Connection, default
 
 import consentry.dbapi
@@ -24,6 +25,8 @@ class Dialect(default.DefaultDialect):
     statement_compiler = Compiler
     type_compiler = TypeCompiler
     preparer = Preparer
+    # Without a native type, SQLAlchemy sends a `timedelta` as a timestamp after 1970.
+    colspecs = {types.Interval: INTERVAL}  # noqa: RUF012
     default_schema_name = _ALLIANCE
     div_is_floordiv = False
     supports_native_boolean = supports_native_decimal = supports_statement_cache = True

@@ -169,6 +169,7 @@ def test_reflection_proposes_nothing(alliance, engine):
         (lambda c: c._owner.in_(["bank_01"]), [0, 1, 2, 3]),
         (lambda c: c.id.in_(range(6, 2000)), [6, 7]),
         (lambda c: c.id.in_([]), []),
+        (lambda c: c.id.in_([1, 2.5, 3.0, Decimal("4.5")]), [1, 3]),
         (lambda c: c.id.not_in([1, None]), []),
         (lambda c: c.note.in_(NOTES[1:3]), [1, 2, 5, 6]),
         (lambda c: c.day.in_([ROWS[2][3]]), [2]),
@@ -184,6 +185,13 @@ def test_expressions_select_the_expected_rows(engine, create_condition, expected
     statement = select(columns.id, columns.pivot).where(create_condition(columns)).order_by("id")
     with engine.connect() as connection:
         assert connection.scalars(statement).all() == expected_ids
+
+
+def test_timedelta_is_refused_instead_of_sent_as_a_timestamp(engine):
+    columns = sqlalchemy.Table("payments", sqlalchemy.MetaData(), autoload_with=engine).columns
+    with engine.connect() as connection, pytest.raises(sqlalchemy.exc.ProgrammingError) as info:
+        connection.execute(select((columns.day - datetime.timedelta(days=1)).cast(sqlalchemy.Text)))
+    assert "unsupported type timedelta" in str(info.value)
 
 
 def test_join_of_a_cte_with_a_parameter_in_its_grouping(engine):
