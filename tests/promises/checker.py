@@ -71,7 +71,8 @@ def _is_in_scope(analysis, revocation):
 def check_releases(history, analysis):
     """P1: each release is logged, within the contract, and after every approval and permit."""
     contract, releases = analysis["contract"], history.list_records("release", analysis)
-    for record in releases + history.list_records("join_keys", analysis):
+    derived = [history.list_records(kind, analysis) for kind in ("join_keys", "comparison")]
+    for record in itertools.chain(releases, *derived):
         for bank in _get_approvers(analysis):
             for kind, fields in ("approval", {}), ("permit", {"attempt_id": record["attempt_id"]}):
                 evidence = history.list_records(kind, analysis, bank=bank, **fields)
@@ -171,6 +172,13 @@ def _has_cause(history, analysis, refusal):
     return refusal["reason"] == "postcondition_failed"  # `check_result` compares it.
 
 
+def _is_required(change, analysis):
+    """Return whether the run must see `change`. `max_staleness` exempts only recent loads."""
+    staleness_seconds = float(analysis["contract"].get("max_staleness", "0").removesuffix("s"))
+    is_exempt = change["mode"] in ("append", "upsert") and change["version"] > 0
+    return change["end"] < analysis["start"] - staleness_seconds * is_exempt
+
+
 def check_result(history, analysis, pooled):
     """P4: the outcome is DuckDB's on whole snapshots that have every acknowledged change."""
     for fetch in history.fetches[analysis["key"]]:
@@ -181,7 +189,7 @@ def check_result(history, analysis, pooled):
             changes = _select(history.calls["change"], bank=bank, table=analysis["table"])
             releases = history.list_records("release", analysis, bank=bank)
             pinned_by = min([fetch["end"], *(record["time"] for record in releases)])
-            oldest = max(item["version"] for item in changes if item["end"] < analysis["start"])
+            oldest = max(item["version"] for item in changes if _is_required(item, analysis))
             newest = max(item["version"] for item in changes if item["start"] < pinned_by)
             candidates.append(range(oldest, newest + 1))
         combinations = sorted(itertools.product(*candidates), key=sum)
@@ -251,6 +259,7 @@ def count_evidence(history):
         **Counter(f"changes: {event['mode']}" for event in history.calls["change"]),
         "revocations": len(history.list_successes("revoke")),
         "reused steps": sum(map(bool, history.origins.values())),
+        "comparisons of snapshots": len(history.list_records("comparison")),
         "key sets": len(history.list_records("join_keys")),
         "releases in buckets": sum(bool(item.get("buckets")) for item in details),
         "releases of retained inputs": sum(

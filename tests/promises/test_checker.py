@@ -62,6 +62,7 @@ def test_accepts_valid_history():
         ("release", {"columns": ["tax_id"]}, "the query does not read"),
         ("release", {"details": {"retention": {"until": 9}}}, "its policy lacks"),
         ("release", {"kind": "join_keys"}, "without share_join_keys"),
+        ("release", {"kind": "comparison", "time": 3.5}, "without an earlier permit"),
         ("release", {"kind": "other"}, "without a release record"),
         ("revoke", {"start": 6, "end": 6.5}, "delivered after bank_01 revoked"),
         ("revoke", {"start": 4, "end": 4.5}, "released after bank_01 revoked"),
@@ -88,6 +89,18 @@ def test_reports_result_without_acknowledged_load():
     events = create_events()
     events["missed"] = events["append"] | {"version": 2, "first_id": 20, "start": 1.6, "end": 1.9}
     assert "differs from DuckDB's" in "\n".join(check_events(events))
+
+
+@pytest.mark.parametrize(
+    ("mode", "max_staleness", "is_valid"),
+    [("append", "1s", True), ("append", "0.05s", False), ("replace", "1s", False)],
+)
+def test_max_staleness_exempts_only_recent_appends_and_upserts(mode, max_staleness, is_valid):
+    events = create_events()
+    events["submit"]["contract"]["max_staleness"] = max_staleness
+    missed = {"mode": mode, "version": 2, "first_id": 20, "start": 1.6, "end": 1.9}
+    events["missed"] = events["append"] | missed
+    assert (check_events(events) == []) == is_valid
 
 
 def test_reports_reuse_of_revoked_step_outside_its_terms():

@@ -146,6 +146,8 @@ class Workload:
         }
         purpose = "review" if random.random() < 0.07 else random.choice(self._purposes)
         contract = {"purpose": purpose, "owners": owners, "escrows": escrows}
+        if query == "reuse" and random.random() < 0.4:
+            contract["max_staleness"] = f"{random.choice([5, 20])}s"
         table, has_literals = random.choice(["payments", "settled"]), random.random() < 0.5
         analysis = self._describe_analysis(bank, query, table, values, contract, has_literals)
         if self._submit(analysis):
