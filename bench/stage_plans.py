@@ -22,15 +22,13 @@ from bench.trino import TrinoError, start_trino
 from consentry.contracts.parameters import create_parameters, get_python_value
 from consentry.devtools.pooled import find_difference
 from consentry.escrow.compute.relations import create_table_source
+from consentry.ir.graph import (
+    Compute,
+    StagePlan,
+)
 from consentry.ir.plan import STAGED_ROW_ID, Column, Fragment, PlanRequest, TableSchema
 from consentry.ir.scan_sql import format_scan
-from consentry.ir.stages import (
-    TASK_INDEX_PARAMETER,
-    Stage,
-    StagePlan,
-    StageRequest,
-    format_fragment_hash,
-)
+from consentry.ir.stages import TASK_INDEX_PARAMETER, StageRequest, format_fragment_hash
 from consentry.planner import api
 
 _APPENDED_HOURS = 2
@@ -82,7 +80,7 @@ class Executor:
         pieces = [piece for index in indexes for piece in self.buckets[name][index]]
         return pa.concat_tables([self.buckets[name][0][0].slice(0, 0), *pieces])
 
-    def run_stage(self, stage: Stage) -> None:
+    def run_stage(self, stage: Compute) -> None:
         everything = range(self.bucket_count)
         divided = [item for item in stage.inputs if item.distribution != "broadcast"]
         byte_count = sum(self.read_buckets(i.source_name, everything).nbytes for i in divided)

@@ -23,11 +23,11 @@ from consentry.ir.plan import (
     TableSchema,
 )
 from consentry.model.identity import NodeAddress, Roster
-from consentry.wire.contract import Conditions
 from consentry.workers.fork_server import start_fork_server
 from consentry.workers.interface import Job, Scan, StagedInput, Workspace
 from tests.support import engine as harness
 from tests.support.engine import Member
+from tests.support.task_graphs import describe_job
 
 Variant = Callable[[], Awaitable[tuple[pyarrow.Table, Report]]]
 
@@ -118,10 +118,7 @@ class Query:
 
 def create_job(escrow: Member, plan: Plan, inputs: Sequence[StagedInput]) -> Job:
     return Job(
-        plan=plan,
-        parameters=(),
-        function=None,
-        conditions=Conditions(),
+        **describe_job(plan),
         inputs=tuple(inputs),
         saved_steps={},
         memory_bytes=escrow.config.memory_bytes,

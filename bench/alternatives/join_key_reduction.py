@@ -20,12 +20,16 @@ from consentry.contracts.parameters import create_parameters
 from consentry.devtools.synthetic.dataset import Dataset, get_bank_name
 from consentry.devtools.synthetic.generator import write_dataset
 from consentry.ir import plan as plans
+from consentry.ir.graph import (
+    SendKeys,
+)
 from consentry.ir.scans import ScanExpression, Term
 from consentry.model.encoding import encode
 from consentry.runtime.tasks import gather_or_cancel
 from consentry.workers.interface import Scan, StagedInput, Workspace
 from tests.support import engine as harness
 from tests.support.engine import Member
+from tests.support.task_graphs import create_key_plan
 
 # Title -> (SQL, the column in `share_join_keys`)
 QUERIES = {
@@ -67,7 +71,7 @@ Reducer = Callable[
 async def reduce_by_exact_keys(escrow, workspace, plan, inputs):
     """The product's mechanism."""
     (flow,) = plan.key_flows
-    job = data_plane.create_job(escrow, plan.create_key_plan(flow), inputs)
+    job = data_plane.create_job(escrow, create_key_plan(plan, SendKeys((flow,))), inputs)
     keys = await workspace.collect_keys(job)
     spec = replace(plan.get_fragment(flow.target_fragment).spec, key_match=flow.key_match)
     return partial(replace, spec=spec, join_keys=keys), len(keys.data)
@@ -77,7 +81,7 @@ async def reduce_by_bloom_filter(escrow, workspace, plan, inputs):
     (flow,) = plan.key_flows
     sql = _BUILD_SQL.format(keys_sql=flow.keys_sql)
     query = plans.Query(plans.RESULT_QUERY, sql, (plans.Column("words", "VARCHAR"),))
-    key_plan = replace(plan.create_key_plan(flow), queries=(query,))
+    key_plan = replace(create_key_plan(plan, SendKeys((flow,))), queries=(query,))
     words = (await data_plane.compute_result(escrow, workspace, key_plan, inputs))[0][0].as_py()
     target = plan.get_fragment(flow.target_fragment)
     predicate = _PREDICATE_SQL.format(key=flow.target_column)

@@ -16,6 +16,10 @@ from consentry.contracts.description import is_data_failure
 from consentry.contracts.parameters import create_parameters
 from consentry.escrow.compute import worker as compute
 from consentry.escrow.compute.runner import may_fail_in_rewrite
+from consentry.ir.graph import (
+    CheckKeys,
+    SendKeys,
+)
 from consentry.ir.plan import (
     FormRequest,
     GroupGuard,
@@ -28,7 +32,11 @@ from consentry.ir.stages import StepSize
 from consentry.model.errors import RefusedError
 from consentry.owner.scan.evaluation import collect_keys, iter_segments
 from consentry.planner import api
+from consentry.planner.task_graph import add_stages, create_graph
+from consentry.protocol.constraints import Constraints
+from consentry.protocol.graphs import verify_graph
 from consentry.wire.contract import Conditions
+from consentry.wire.flows import create_flows
 from consentry.workers import database
 from consentry.workers.encryption import ObjectReader
 from consentry.workers.interface import JoinKeys, Scan
@@ -40,6 +48,7 @@ from tests.differential.stages import StageRunner
 from tests.support.engine import create_part_files, describe_part
 from tests.support.planner.shapes import ShapeCache
 from tests.support.planner.stage_execution import plan_stages
+from tests.support.task_graphs import create_key_plan, describe_job
 from tests.support.thresholds import override_thresholds
 
 _MEMORY_BYTES = 1 << 30
@@ -80,6 +89,8 @@ class InProcessTarget:
             )
         api.run_checks(api.find_draft_checks(request).constants, parameters)
         plan = _create_plan(request)
+        flows, constraints = create_flows(plan), Constraints(Conditions(None, min_group_size))
+        verify_graph(create_graph(plan, flows, constraints), flows, constraints)
         if plan.checked_parameters:
             api.check_parameter_values(request, parameters)
         with self._files:
@@ -129,6 +140,9 @@ class InProcessTarget:
 
     def _run_stages(self, request, plan, stage_plan, parameters, random, saved_steps=None):
         """Return the result, and the pieces of each step that the run saves."""
+        flows, constraints = create_flows(_create_plan(request)), Constraints()
+        graph = add_stages(create_graph(plan, flows, constraints), stage_plan, 2, constraints)
+        verify_graph(graph, flows, constraints)
         runner = StageRunner(stage_plan, parameters, self._files, random, saved_steps)
         all_keys = {keys.fragment_name: keys for keys in api.find_hash_keys(request)}
         for item, layout in zip(plan.fragments, stage_plan.layouts, strict=True):
@@ -147,6 +161,8 @@ class InProcessTarget:
     def run_with_keys(self, statement, *key_names):
         request, parameters = self._create_request(statement, shared_join_keys=key_names)
         plan = api.create_plan(request)
+        approved = create_flows(plan)
+        verify_graph(create_graph(plan, approved, Constraints()), approved, Constraints())
         flows = {flow.target_fragment: flow for flow in plan.key_flows}
         with self._files:
             sources = [fragment for fragment in plan.fragments if fragment.name not in flows]
@@ -159,7 +175,7 @@ class InProcessTarget:
         """Add the rows of the flow's target to `inputs`. Only a trace has a second hop."""
         sent = set()
         for hop in count():
-            job = _create_job(plan.create_key_plan(flow), parameters, inputs)
+            job = _create_job(create_key_plan(plan, SendKeys((flow,))), parameters, inputs)
             try:
                 keys = compute.collect_keys(job)
             except RefusedError as error:
@@ -189,7 +205,7 @@ class InProcessTarget:
             inputs, _ = self._release_fragments([*others, *plan.proofs], parameters)
             is_reduced = False
             for join, target in zip(plan.local_joins, targets, strict=True):
-                check_plan = join.check and plan.create_check_plan(join)
+                check_plan = join.check and create_key_plan(plan, CheckKeys(join))
                 if (
                     check_plan
                     and compute.collect_keys(_create_job(check_plan, parameters, inputs)).count
@@ -324,7 +340,7 @@ class InProcessTarget:
         try:
             compute.compute_result(request, target)
         except RefusedError as error:
-            if request.avoids_eager_rewrites or not may_fail_in_rewrite(request.plan, error):
+            if request.avoids_eager_rewrites or not may_fail_in_rewrite(request.task, error):
                 raise
             for step_files in request.steps.values():  # As the node does
                 step_files[:] = [self._create_object()]
@@ -360,9 +376,8 @@ def _is_repeated_as_one_job(error):
 def _create_job(plan, parameters, inputs, **fields):
     defaults = {"conditions": Conditions(), "saved_steps": {}, "steps": {}}
     return ComputeRequest(
-        plan=plan,
         parameters=parameters,
         inputs=inputs,
         memory_bytes=_MEMORY_BYTES,
-        **defaults | fields,
+        **describe_job(plan, **defaults | fields),
     )

@@ -6,12 +6,11 @@ from collections import defaultdict
 
 from consentry.escrow.compute.stages import compute_task
 from consentry.escrow.compute.task_shares import SHARE_COUNT_MAX, list_divisions
-from consentry.ir.plan import Plan
 from consentry.owner.scan.evaluation import iter_bucket_segments
 from consentry.owner.scans import create_bucket_hash
 from consentry.wire.contract import Conditions
 from consentry.workers import database
-from consentry.workers.interface import Relation, Scan, StageTask
+from consentry.workers.interface import Partition, Relation, Scan
 from consentry.workers.messages import (
     BucketSegment,
     ComputeRequest,
@@ -72,9 +71,8 @@ class StageRunner:
             for item in stage.inputs
             if (pieces := self._list_step_pieces(item, buckets))
         }
-        reused_steps = self._plan.list_reused_steps(stage)
         job = ComputeRequest(
-            plan=Plan((), (), (), (), tuple(s for s in reused_steps if s.name in saved_steps)),
+            task=stage,
             parameters=self._parameters,
             conditions=Conditions(),
             inputs=[
@@ -90,7 +88,7 @@ class StageRunner:
         )
         divisions = list_divisions(stage)[:3]
         (shares,) = self._random.choices(divisions, [24, 4, 1][: len(divisions)])
-        task = StageTask(stage, buckets[0], self._bucket_count, self._plan.engine_version)
+        task = Partition(buckets[0], self._bucket_count, self._plan.engine_version)
         steps = [{step.name: self._create_piece(step) for step in stage.steps} for _ in shares]
         first_index = buckets[0] * SHARE_COUNT_MAX
         request = TaskRequest(job, task, shares, first_index, buckets[0] == 0, steps)
@@ -116,10 +114,11 @@ class StageRunner:
     def _get_relation(self, source_name, name):
         if source_name in self._fragments:
             return Relation.from_fragment(self._fragments[source_name], name)
-        for item in self._plan.reused_relations:
-            if item.step.name == source_name:
-                return Relation(name, item.columns)
-        return Relation(name, self._plan.get_stage(source_name).columns)
+        for item in self._plan.loads:
+            if item.name == source_name:
+                return Relation(name, item.columns, step_sql=item.sql)
+        stage = next(item for item in self._plan.stages if item.name == source_name)
+        return Relation(name, stage.columns)
 
     def _create_file(self):
         return self._files.enter_context(tempfile.TemporaryFile(buffering=0))

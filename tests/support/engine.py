@@ -30,6 +30,7 @@ from consentry.tables.blob_files import compute_checksums
 from consentry.wire.contract import Conditions
 from consentry.workers.config import EngineConfig
 from consentry.workers.interface import Job, Scan, StagedInput, StepTarget
+from tests.support.task_graphs import describe_job
 
 
 @dataclass
@@ -165,12 +166,11 @@ async def stage_job(escrow, owners, workspace, sql, *, parameters=None, saved_st
     )
     defaults = {"function": None, "conditions": Conditions(), "memory_bytes": 1 << 30}
     return Job(
-        plan=plan,
         parameters=parameters,
         inputs=tuple(inputs),
         saved_steps={},
         step_target=StepTarget(b"k" * 32, "run"),
-        **defaults | options,
+        **describe_job(plan, **defaults | options),
     )
 
 

@@ -14,6 +14,7 @@ from consentry.escrow.compute.runner import JobRunner
 from consentry.escrow.store.object_files import open_object_files
 from consentry.escrow.store.output_files import OutputFiles
 from consentry.escrow.store.step_store import FileStepStore
+from consentry.ir.graph import StagePlan
 from consentry.ir.plan import (
     Column,
     FormRequest,
@@ -23,7 +24,7 @@ from consentry.ir.plan import (
     ReuseRequest,
 )
 from consentry.ir.scans import KeySet
-from consentry.ir.stages import FragmentKeys, StagePlan, StageRequest
+from consentry.ir.stages import FragmentKeys, StageRequest
 from consentry.model.encoding import encode
 from consentry.model.errors import InvalidRequestError, UnavailableError
 from consentry.model.identity import NodeId

@@ -20,10 +20,10 @@ from consentry.workers.interface import (
     JobOutput,
     JoinKeys,
     OutgoingStream,
+    Partition,
     RetainedOutput,
     SpooledInput,
     StagedStream,
-    StageTask,
     TaskResult,
 )
 from consentry.workers.messages import InputPart, SegmentFile
@@ -97,8 +97,8 @@ class AttemptWorkspace:
     async def collect_keys(self, job: Job) -> JoinKeys | None:
         return await self._run_operation(self._runner.collect_keys(job, self._get_inputs(job)))
 
-    async def compute_task(self, job: Job, task: StageTask) -> TaskResult:
-        return await self._run_operation(self._stage_task(job, self._get_inputs(job), task))
+    async def compute_task(self, job: Job, partition: Partition) -> TaskResult:
+        return await self._run_operation(self._stage_task(job, self._get_inputs(job), partition))
 
     async def send_parts(
         self, stream: OutgoingStream, groups: Sequence[Sequence[SpooledInput]], priority: Priority
@@ -152,8 +152,10 @@ class AttemptWorkspace:
             # Closing frees the files' pages, which takes time.
             asyncio.get_running_loop().run_in_executor(None, _close_files, files)
 
-    async def _stage_task(self, job: Job, inputs: list[InputPart], task: StageTask) -> TaskResult:
-        outputs, steps = await self._runner.compute_task(job, inputs, task)
+    async def _stage_task(
+        self, job: Job, inputs: list[InputPart], partition: Partition
+    ) -> TaskResult:
+        outputs, steps = await self._runner.compute_task(job, inputs, partition)
         self._staged_bytes += sum(data.byte_count for data in outputs.values())
         return TaskResult({bucket: self._add_part(data) for bucket, data in outputs.items()}, steps)
 

@@ -1,25 +1,26 @@
-"""Computes and stores a run's result, as one job or as stages and a final job."""
+"""Builds, verifies and executes the task graph of a run, and stores its result."""
 
+import dataclasses
 import logging
-import math
-from collections import Counter
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from contextlib import nullcontext
 from functools import partial
+from typing import cast
+
+from msgspec.structs import replace
 
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.resources import Resources
 from consentry.contracts.description import is_data_failure
 from consentry.escrow.admission import Admission, Reservation, format_requester
 from consentry.escrow.attempts import AttemptRunner, Execution
-from consentry.escrow.fetch.input_fetcher import Stager
-from consentry.escrow.fetch.join_keys import list_key_flows
-from consentry.escrow.fetch.part_ranges import OwnerEstimate
-from consentry.escrow.fetch.reductions import stage_plan
+from consentry.escrow.fetch.input_fetcher import InputFetcher
+from consentry.escrow.fetch.input_tasks import InputTasks
+from consentry.escrow.fetch.join_keys import KeySender
 from consentry.escrow.history import RunHistory
 from consentry.escrow.messages import ExecuteRun
 from consentry.escrow.reuse_checks import confirm_reuse
-from consentry.escrow.stages.coordination import compute_stages
+from consentry.escrow.stages.coordination import run_tasks
 from consentry.escrow.stages.layout import ExecutionLayout, create_layout
 from consentry.escrow.stages.sessions import Sessions
 from consentry.escrow.store.object_store import ObjectStore
@@ -27,26 +28,33 @@ from consentry.escrow.store.objects import StoredResult, check_retention
 from consentry.escrow.store.saved_steps import Reuse, SavedSteps
 from consentry.escrow.store.step_access import StepAccess
 from consentry.escrow.store.step_pieces import StepPieces
+from consentry.escrow.task_jobs import create_job
+from consentry.ir.graph import Load, TaskGraph
+from consentry.ir.passes import Pass
 from consentry.ir.plan import Plan
 from consentry.ledger.interface import Record
 from consentry.ledger.messages import MESSAGE_BYTES_MAX
-from consentry.model.errors import ConflictError, RefusedError, UnavailableError
-from consentry.model.thresholds import get_thresholds
-from consentry.runtime.tasks import gather_or_cancel, retry_while_unavailable
+from consentry.model.errors import ConflictError, ConsentryError, RefusedError, UnavailableError
+from consentry.planner.task_graph import create_graph
+from consentry.protocol.graphs import list_passes, verify_graph
+from consentry.runtime.tasks import gather_or_cancel, retry_while_unavailable, wait_for_first
 from consentry.runtime.timings import enter_phase
 from consentry.wire.flows import Flows
 from consentry.wire.runs import ResultReference
 from consentry.wire.saved_steps import DamagedStepError, StepPiece, StepUnavailableError
-from consentry.workers.interface import Job, JobOutput, Relation, StagedInput, count_input_bytes
+from consentry.workers.interface import Job, JobOutput, StagedInput, count_input_bytes
 
 # Inputs of this Arrow size saturate a link for seconds.
 _PLACEMENT_BYTES_MIN = 512 << 20
+_PASS_WARNINGS = {"reuse": "cannot reuse a step", "stages": "cannot use stages"}
 
 _logger = logging.getLogger(__name__)
 
 
-class _StageFailureError(Exception):
-    """Stages evaluate expressions in another order than the author's SQL, and on more rows."""
+class _PassFailedError(ConsentryError):
+    """The run may succeed without the pass that the message names."""
+
+    code = "pass_failed"
 
 
 class Jobs:
@@ -56,7 +64,7 @@ class Jobs:
         contracts: Contracts,
         admission: Admission,
         runner: AttemptRunner,
-        stager: Stager,
+        key_sender: KeySender,
         sessions: Sessions,
         saved_steps: SavedSteps,
         pieces: StepPieces,
@@ -66,7 +74,7 @@ class Jobs:
         self._contracts = contracts
         self._admission = admission
         self._runner = runner
-        self._stager = stager
+        self._key_sender = key_sender
         self._sessions = sessions
         self._saved_steps = saved_steps
         self._pieces = pieces
@@ -75,33 +83,19 @@ class Jobs:
     async def compute_result(
         self, entry: SignedContract, request: ExecuteRun, reuse: Reuse | None, history: RunHistory
     ) -> ResultReference:
-        try:
-            with self._pieces.protect_pieces(entry, request.run_id):
-                return await self._try_stages(entry, request, reuse, history)
-        except StepUnavailableError as error:
-            if reuse is None:  # A step that this run has just saved
-                raise UnavailableError(str(error)) from None
-            _logger.warning("cannot reuse a step: %s", error, extra={"run_id": request.run_id})
-            if isinstance(error, DamagedStepError):
-                self._resources.tasks.start(self._store.evict_objects(reuse.sources))
-        except RefusedError as error:
-            # A plan over saved steps evaluates the query's expressions in another order.
-            if reuse is None or not is_data_failure(error):
-                raise
-            _logger.warning("cannot reuse a step: %s", error, extra={"run_id": request.run_id})
-        finally:
-            if entry.contract.reuse is not None:  # For the pieces of a failed attempt
-                self._store.start_sweep()
-        return await self.compute_result(entry, request, None, history)
-
-    async def _try_stages(
-        self, entry: SignedContract, request: ExecuteRun, reuse: Reuse | None, history: RunHistory
-    ) -> ResultReference:
-        try:
-            return await self._run_attempt(entry, request, reuse, history, may_use_stages=True)
-        except (ConflictError, _StageFailureError) as error:  # A conflict is of DuckDB versions
-            _logger.warning("cannot use stages: %s", error, extra={"run_id": request.run_id})
-            return await self._run_attempt(entry, request, reuse, history, may_use_stages=False)
+        denied_passes: list[Pass] = []
+        while True:
+            try:
+                with self._pieces.protect_pieces(entry, request.run_id):
+                    return await self._run_attempt(entry, request, reuse, history, denied_passes)
+            except _PassFailedError as error:
+                name, extra = cast("Pass", str(error)), {"run_id": request.run_id}
+                _logger.warning("%s: %s", _PASS_WARNINGS[name], error.__cause__, extra=extra)
+                denied_passes.append(name)
+                reuse = None if name == "reuse" else reuse
+            finally:
+                if entry.contract.reuse is not None:  # For the pieces of a failed attempt
+                    self._store.start_sweep()
 
     async def _run_attempt(
         self,
@@ -109,36 +103,21 @@ class Jobs:
         request: ExecuteRun,
         candidate: Reuse | None,
         history: RunHistory,
-        *,
-        may_use_stages: bool,
+        denied_passes: Sequence[Pass],
     ) -> ResultReference:
         async def execute(execution: Execution) -> ResultReference:
+            constraints = execution.constraints.deny_passes(*denied_passes)
+            execution = dataclasses.replace(execution, constraints=constraints)
             reuse = await confirm_reuse(self._resources, execution, candidate)
-            inputs, layout = await self._stage_inputs(
-                execution, reuse, reservation, history, may_use_stages
-            )
-            if layout is None:
-                plan = reuse.plan if reuse else execution.plan.plan
-                return await self._finish_job(execution, reservation, reuse, plan, inputs)
-            stages = map(layout.plan.get_stage, layout.plan.final_inputs)
-            relations = [Relation(stage.name, stage.columns) for stage in stages]
-            try:
-                inputs, pieces = await compute_stages(
-                    self._resources, self._sessions, execution, request, layout, inputs
-                )
-                return await self._finish_job(
-                    execution, reservation, reuse, layout.plan.final, inputs, relations, pieces
-                )
-            except RefusedError as error:
-                # Most such failures recur in one job, which is too slow for a larger input.
-                if is_data_failure(error) and layout.byte_count <= self._admission.large_bytes:
-                    raise _StageFailureError("an expression failed on a row") from error
-                raise
+            return await self._execute_graph(execution, request, reuse, reservation, history)
 
         origin_ids = [origin.origin_id for origin in candidate.origins] if candidate else []
         with self._admission.create_reservation(format_requester(entry.contract)) as reservation:
             await reservation.admit_attempt()
-            self._check_retention(candidate)
+            try:
+                self._check_retention(candidate)
+            except StepUnavailableError as error:
+                raise _PassFailedError("reuse") from error
             # A requester past its quota waits here, before any owner has released a row.
             self._resources.charge_records([entry.contract.requester], ())
             self._preconnect(entry, request, candidate.plan if candidate else entry.contract.flows)
@@ -153,84 +132,94 @@ class Jobs:
             if plan.get_fragments(owner):
                 self._resources.engine.preconnect(request.get_first_node(owner), 1)
 
-    async def _stage_inputs(
+    async def _execute_graph(
         self,
         execution: Execution,
+        request: ExecuteRun,
         reuse: Reuse | None,
         reservation: Reservation,
         history: RunHistory,
-        may_use_stages: bool,
-    ) -> tuple[list[StagedInput], ExecutionLayout | None]:
-        """Return the rows that this node pulls whole, and the layout that covers the others."""
-        resources, limit_bytes, layout = self._resources, self._admission.partition_bytes, None
-        admission, plan = self._admission, reuse.plan if reuse else execution.plan.plan
-        enter_phase("transfer")
+    ) -> ResultReference:
+        resources, admission, sessions = self._resources, self._admission, self._sessions
+        flows, layout = execution.entry.contract.flows, None
+        graph = create_graph((reuse or execution.plan).plan, flows, execution.constraints)
+        verify_graph(graph, flows, execution.constraints)
 
-        async def admit_inputs(
-            may_start_stages: bool,
-            fragment_bytes: Mapping[str, int],
-            estimates: Sequence[OwnerEstimate],
-        ) -> set[tuple[str, str]]:
-            nonlocal layout
-            if may_use_stages and may_start_stages:
-                layout = await create_layout(
-                    resources, execution, fragment_bytes, estimates, limit_bytes, admission, reuse
-                )
-            await reservation.reserve_disk(sum(fragment_bytes.values()))
-            if layout is not None or sum(fragment_bytes.values()) >= _PLACEMENT_BYTES_MIN:
+        async def admit_inputs(byte_count: int) -> None:
+            await reservation.reserve_disk(byte_count)
+            if byte_count >= _PLACEMENT_BYTES_MIN or (layout is not None and layout.graph.stages):
                 await history.record_placement()
-            return layout.list_pulled_inputs() if layout else set()
 
-        if list_key_flows(execution, plan):
+        async def fetch_inputs() -> ExecutionLayout:
+            nonlocal layout
+            await InputTasks(graph, fetcher, admission.job_bytes_min).run_tasks()
+            sizes = fetcher.sum_fragment_bytes(), fetcher.list_pending()
+            layout = await create_layout(resources, execution, graph, *sizes, admission, reuse)
+            await fetcher.stage_large_inputs(layout.list_pulled_inputs())
+            return layout
+
+        enter_phase("transfer")
+        if "shared_keys" in list_passes(graph):
             # The audit trail needs the contract behind a release, even if no result follows.
             await history.append_records([self._contracts.create_record(execution.entry)])
-        memory_bytes = self._admission.job_bytes_min
-        get_observer = partial(partial, admit_inputs)
-        inputs = await self._stager.run_staging(
-            execution, lambda staging: stage_plan(staging, plan, get_observer, memory_bytes)
+        fetcher = InputFetcher(
+            resources, self._key_sender, execution, admission.partition_bytes, admit_inputs
         )
-        if may_use_stages and layout is None:
-            staged_bytes: Counter[str] = Counter()
-            for item in inputs:
-                staged_bytes[item.fragment_name] += item.part.byte_count
-            # These rows have crossed this node's link already, so only its memory merits stages.
-            memory_share = get_thresholds().fetched_input_memory_share_max
-            fetched_bytes_max = math.ceil(admission.large_bytes * memory_share)
-            layout = await create_layout(
-                resources, execution, staged_bytes, (), fetched_bytes_max, admission, reuse
+        try:
+            layout = await wait_for_first([fetch_inputs(), sessions.watch_approvers(execution)])
+            inputs, pieces = await run_tasks(
+                resources, sessions, execution, request, layout, fetcher.list_inputs()
             )
-        return inputs, layout
+            return await self._finish_job(
+                execution, reservation, reuse, layout.graph, inputs, pieces
+            )
+        except (ConflictError, RefusedError, StepUnavailableError) as error:
+            if reuse is not None and isinstance(error, DamagedStepError):
+                resources.tasks.start(self._store.evict_objects(reuse.sources))
+            if (name := self._find_failed_pass(error, reuse, layout)) is not None:
+                raise _PassFailedError(name) from error
+            if isinstance(error, StepUnavailableError):  # A step that this run has just saved
+                raise UnavailableError(str(error)) from None
+            raise
+
+    def _find_failed_pass(
+        self, error: Exception, reuse: Reuse | None, layout: ExecutionLayout | None
+    ) -> Pass | None:
+        # Both passes evaluate expressions in another order than the author's SQL, and on more rows.
+        has_failed_on_row = isinstance(error, RefusedError) and is_data_failure(error)
+        if reuse is not None and (has_failed_on_row or isinstance(error, StepUnavailableError)):
+            return "reuse"
+        if layout is None or "stages" not in list_passes(layout.graph):
+            return None
+        # Most such failures recur in one partition, which is too slow for a larger input.
+        is_small = layout.byte_count <= self._admission.large_bytes
+        has_other_version = isinstance(error, ConflictError)  # Of DuckDB
+        return "stages" if has_other_version or (has_failed_on_row and is_small) else None
 
     async def _finish_job(
         self,
         execution: Execution,
         reservation: Reservation,
         reuse: Reuse | None,
-        plan: Plan,
+        graph: TaskGraph,
         inputs: Sequence[StagedInput],
-        relations: Sequence[Relation] = (),
-        pieces: Mapping[str, tuple[StepPiece, ...]] = {},
+        pieces: Mapping[str, tuple[StepPiece, ...]],
     ) -> ResultReference:
-        """Run `plan` with the contract's function and conditions, and store the result.
-
-        `pieces` are those that the stages have saved, by `Step.name`.
-        """
+        """Compute, check and store the result. The stages have saved `pieces`, by `Step.name`."""
         contract = execution.entry.contract
         access = StepAccess(self._pieces, execution, reuse.saved_steps if reuse else {})
-        saved = {step.name: access.create_input(step.name) for step in plan.reused_steps}
+        sources = (graph.get_task(item.source_name) for item in graph.result.inputs)
+        saved = {
+            task.name: access.create_input(task.name) for task in sources if isinstance(task, Load)
+        }
         inputs = [*inputs, *await access.stage_copies(saved)]
         memory_bytes = await reservation.reserve_memory(count_input_bytes(inputs, saved))
         self._check_retention(reuse)
-        job = Job(
-            plan=plan,
-            parameters=contract.parameters,
+        job = replace(
+            create_job(execution, graph, graph.result, inputs, memory_bytes),
             function=contract.function,
-            conditions=execution.conditions,
-            inputs=tuple(inputs),
+            result_check=graph.result_check,
             saved_steps=saved,
-            memory_bytes=memory_bytes,
-            relations=tuple(relations),
-            requester=format_requester(contract),
             step_target=access.create_target(),
         )
         self._admission.final_job_count += 1

@@ -9,7 +9,6 @@ from consentry.escrow.admission import Admission, EscrowLimits
 from consentry.escrow.attempts import AttemptRunner
 from consentry.escrow.cancellations import Cancellations
 from consentry.escrow.executions import Executions
-from consentry.escrow.fetch.input_fetcher import Stager
 from consentry.escrow.fetch.join_keys import KeySender
 from consentry.escrow.jobs import Jobs
 from consentry.escrow.load_reports import LoadReports
@@ -34,7 +33,6 @@ def start_escrow(
 ) -> ObjectStore:
     cancellations = Cancellations(resources)
     key_sender = KeySender(resources, releases)
-    stager = Stager(resources, attempts, key_sender, admission.partition_bytes)
     pieces = StepPieces(resources)
     quota_bytes = {SAVED_STEP_GROUP: limits.saved_step_bytes, RETAINED_GROUP: limits.retained_bytes}
     store = ObjectStore(resources, pieces, quota_bytes)
@@ -42,7 +40,7 @@ def start_escrow(
     saved_steps = SavedSteps(resources, contracts.plans, store)
     sessions = Sessions(resources, contracts, attempts, admission, cancellations, runner, pieces)
     jobs = Jobs(
-        resources, contracts, admission, runner, stager, sessions, saved_steps, pieces, store
+        resources, contracts, admission, runner, key_sender, sessions, saved_steps, pieces, store
     )
     executions = Executions(resources, contracts, policies, cancellations, jobs, saved_steps)
     executions.start()

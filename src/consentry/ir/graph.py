@@ -17,6 +17,7 @@ from consentry.ir.plan import (
     Fragment,
     KeyFlow,
     LocalJoin,
+    Plan,
     Query,
     SegmentFilter,
     Step,
@@ -47,6 +48,7 @@ class Fetch(Struct, frozen=True, omit_defaults=True, tag="fetch"):
 
     fragment: Fragment
     narrowed_by: str | None = None  # The `SendKeys` or `CheckKeys` whose outcome the request has
+    is_deterministic: bool = True  # As in `Compute`. It matters only to a graph with stages
 
     @property
     def name(self) -> str:
@@ -248,6 +250,19 @@ class TaskGraph(Struct, frozen=True, dict=True):
     @cached_property
     def _tasks_by_name(self) -> dict[str, Task]:
         return {task.name: task for task in self.iter_tasks()}
+
+
+class StagePlan(Struct, frozen=True):
+    """A plan divided into stages. Each row of its fragments still leaves its owner once."""
+
+    layouts: tuple[FragmentLayout, ...]  # One per fragment
+    stages: tuple[Compute, ...]  # They read the fragments as if each had its layout
+    final: Plan  # Has only the fragments and steps that it reads in full, or that it saves
+    final_inputs: tuple[str, ...]  # The stages whose whole output `final` reads
+    # Fragments whose `STAGED_ROW_ID` is read. Another request for a bucket may yield other ids.
+    numbered_fragments: tuple[str, ...]
+    engine_version: str
+    loads: tuple[Load, ...] = ()
 
 
 def create_inputs(*source_names: str) -> tuple[TaskInput, ...]:

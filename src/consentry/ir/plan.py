@@ -258,19 +258,6 @@ class Plan(Struct, frozen=True, omit_defaults=True):
         """Return the plan that owners release from if no condition has a minimum group size."""
         return replace(self, fragments=tuple(item.apply_reduction() for item in self.fragments))
 
-    def create_key_plan(self, flow: KeyFlow) -> "Plan":
-        """Return the plan whose result is the keys of `flow`."""
-        columns = (Column("key", flow.key_match.key_type),)
-        query = Query(RESULT_QUERY, flow.keys_sql, columns, traits=flow.traits)
-        fragments = map(self.get_fragment, (flow.source_fragment, *flow.other_inputs))
-        return Plan(tuple(fragments), (query,), ())
-
-    def create_check_plan(self, join: LocalJoin) -> "Plan":
-        """Return the plan whose result is empty if the check of `join` passes."""
-        assert join.check is not None
-        query = Query(RESULT_QUERY, join.check.sql, (Column("key", "INTEGER"),))
-        return Plan((self.get_fragment(join.source_fragment), join.check.proof), (query,), ())
-
 
 class ContainedPlan(Struct, frozen=True):
     """A plan that this member derived from a contract, and found to be within its flows."""

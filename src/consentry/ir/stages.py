@@ -1,25 +1,11 @@
-"""A plan divided into stages, which the nodes of an escrow run in parallel.
-
-Each fragment and each stage's output is a relation that consists of `bucket_count` buckets. With a
-hash expression, a row is in bucket `hash % bucket_count`. Without one, each row is in any one
-bucket, so a stage's output can stay in the bucket that produced it.
-
-A task evaluates a stage's SQL once, and the stage's output is the union of its tasks' outputs. That
-union is the same for every way to form tasks that keeps rows of equal hash together:
-
-- one task per bucket, for any `bucket_count`;
-- one task for several small buckets;
-- several tasks for a bucket that does not fit in memory: see `format_split_filter`;
-- several tasks for a bucket with a hot key: see `StageInput.is_divisible`.
-"""
+"""How fragments are hashed into buckets, and what determines the stages of a plan."""
 
 from collections.abc import Sequence
-from typing import Annotated, Literal
+from typing import Annotated
 
 from msgspec import Meta, Struct
-from msgspec.structs import replace
 
-from consentry.ir.plan import Column, Plan, PlanRequest, ReusedStep, ReuseRequest, SqlTraits, Step
+from consentry.ir.plan import PlanRequest, ReuseRequest
 from consentry.ir.scans import ScanExpression
 from consentry.model.encoding import compute_digest
 from consentry.model.errors import ConflictError
@@ -28,10 +14,6 @@ from consentry.model.errors import ConflictError
 TASK_INDEX_PARAMETER = "_task_index"
 TASK_COUNT_MAX = 1 << 22
 HASH_KEY_COUNT_MAX = 8
-
-# Which rows of an input a task reads. hash: those of its bucket. split: any share, provided that
-# each row reaches exactly one task. broadcast: all rows.
-Distribution = Literal["hash", "split", "broadcast"]
 
 
 class FragmentKeys(Struct, frozen=True):
@@ -53,57 +35,10 @@ class FragmentLayout(Struct, frozen=True, omit_defaults=True):
     keys_digest: str = ""  # Of the `FragmentKeys`, which another release may list differently
 
 
-class StageInput(Struct, frozen=True, omit_defaults=True):
-    """A fragment, a reused step or a stage's output. A stage can read one in several ways."""
-
-    name: str  # Relation name in the stage's SQL
-    source_name: str  # Of the fragment, reused step or stage
-    distribution: Distribution
-    # For `hash`: the source's hash, over the relation `name` in the escrow
-    hash_sql: str | None = None
-    # For `hash`: several tasks may each read any share of this input's bucket, if each of them
-    # reads the whole bucket of every other input. True for at most one input of a stage.
-    is_divisible: bool = False
-
-
-class Stage(Struct, frozen=True, omit_defaults=True):
-    """A SELECT over `inputs`. It may use contract parameters and `MIN_GROUP_SIZE_PARAMETER`.
-
-    A fragment has the same columns as in a job that runs the whole plan. Its `STAGED_ROW_ID` must
-    be unique across all buckets, and equal in every task that reads the row.
-    """
-
-    name: str
-    inputs: tuple[StageInput, ...]
-    sql: str
-    columns: tuple[Column, ...]
-    hash_sql: str | None = None  # A non-NULL UBIGINT over `columns`; may use contract parameters
-    # If false, a task that runs again on the same rows may output other rows, so all consumers of
-    # its first output must run again too.
-    is_deterministic: bool = True
-    estimated_bytes: int = 0  # Of the whole output
-    # Each task first saves its piece of these, which `sql` and later steps then read by name.
-    steps: tuple[Step, ...] = ()
-    has_join_cycle: bool = False  # As in `Query`
-    traits: SqlTraits = SqlTraits()
-
-    @property
-    def is_single(self) -> bool:
-        """Whether it has exactly one task. A broadcast of its output must keep the row order."""
-        return all(item.distribution == "broadcast" for item in self.inputs)
-
-
 class StepSize(Struct, frozen=True):
     byte_count: int  # As stored, with all columns
     row_count: int
     piece_count: int
-
-
-class ReusedRelation(Struct, frozen=True):
-    """A task reads any share of its pieces, or all of them. It has no hash."""
-
-    step: ReusedStep
-    columns: tuple[Column, ...]  # Output of `step.sql`
 
 
 class StageRequest(Struct, frozen=True):
@@ -118,30 +53,6 @@ class StageRequest(Struct, frozen=True):
     integers: tuple[tuple[str, int], ...] = ()
     reuse: ReuseRequest | None = None  # Asks for the stages of the plan that this one yields
     step_sizes: tuple[StepSize, ...] = ()  # Of each of `reuse.candidates`
-
-
-class StagePlan(Struct, frozen=True):
-    """Reads the fragments of the request's `Plan`. Each of their rows leaves its owner once."""
-
-    layouts: tuple[FragmentLayout, ...]  # One per fragment
-    stages: tuple[Stage, ...]  # Each after the stages that it reads
-    # The last stage runs once. It alone checks conditions and yields the result.
-    final: Plan  # Has only the fragments and steps that it reads in full, or that it saves
-    final_inputs: tuple[str, ...]  # The stages whose whole output `final` reads, by their names
-    # Fragments whose `STAGED_ROW_ID` is read. If a bucket of one is staged again with other ids,
-    # all consumers of that bucket must run again.
-    numbered_fragments: tuple[str, ...]
-    engine_version: str  # DuckDB's, on which hashes depend. Every owner's must be equal.
-    reused_relations: tuple[ReusedRelation, ...] = ()
-
-    def get_stage(self, name: str) -> Stage:
-        return next(stage for stage in self.stages if stage.name == name)
-
-    def list_reused_steps(self, stage: Stage) -> list[ReusedStep]:
-        """Return the reused steps among the inputs of `stage`, each with the name of its input."""
-        steps = {item.step.name: item.step for item in self.reused_relations}
-        inputs = (item for item in stage.inputs if item.source_name in steps)
-        return [replace(steps[item.source_name], name=item.name) for item in inputs]
 
 
 def format_hash(keys: Sequence[str], spread_columns: Sequence[str] = ()) -> str:

@@ -3,17 +3,21 @@
 from collections.abc import Iterator, Sequence
 from itertools import groupby
 
+from msgspec.structs import replace
+
 from consentry.ir.graph import (
     CheckGroups,
     CheckKeys,
     CheckResult,
     Compute,
+    Exchange,
     Fetch,
     InputTask,
     Iterate,
     Load,
     Save,
     SendKeys,
+    StagePlan,
     TaskGraph,
     create_inputs,
 )
@@ -48,6 +52,48 @@ def create_graph(plan: Plan, flows: Flows, constraints: Constraints) -> TaskGrap
         tuple(Load(step.name, step.sql) for step in plan.reused_steps),
         create_result_task(plan, constraints),
         CheckResult(conditions.max_result_rows, conditions.post),
+    )
+
+
+def add_stages(
+    graph: TaskGraph, plan: StagePlan, partition_count: int, constraints: Constraints
+) -> TaskGraph:
+    """Return `graph` with the stages of `plan`. Its edges between members stay the same."""
+    inputs = [item for stage in plan.stages for item in stage.inputs]
+    divided_names = {item.source_name for item in inputs if item.distribution != "broadcast"}
+
+    def mark_fetch(task: Fetch) -> Fetch:
+        """Another scan may group the table's parts differently, and number its rows so too."""
+        may_differ = task.fragment.spec.is_grouped or task.name in plan.numbered_fragments
+        return replace(task, is_deterministic=not may_differ)
+
+    def mark_input(task: InputTask) -> InputTask:
+        if isinstance(task, Iterate):
+            return replace(task, fetch=mark_fetch(task.fetch))
+        return mark_fetch(task) if isinstance(task, Fetch) else task
+
+    layouts = {layout.fragment_name: layout for layout in plan.layouts}
+    exchanges = {
+        task.name: Exchange(layouts[task.name], mark_fetch(task).is_deterministic)
+        for task in graph.list_tasks(Fetch)
+        if task.name in divided_names
+    }
+    names = {name: exchange.name for name, exchange in exchanges.items()}
+
+    def read_exchanges(task: Compute) -> Compute:
+        """A broadcast reads the buckets too, so that each row has one id."""
+        items = (
+            replace(i, source_name=names.get(i.source_name, i.source_name)) for i in task.inputs
+        )
+        return replace(task, inputs=tuple(items))
+
+    return replace(
+        graph,
+        input_tasks=tuple(map(mark_input, graph.input_tasks)),
+        escrow_tasks=(*plan.loads, *exchanges.values(), *map(read_exchanges, plan.stages)),
+        result=read_exchanges(create_result_task(plan.final, constraints, plan.final_inputs)),
+        partition_count=partition_count,
+        engine_version=plan.engine_version,
     )
 
 

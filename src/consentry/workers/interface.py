@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from consentry.contracts.draft_checks import ConstantCheck
 from consentry.contracts.shapes import ShapePlan, ShapeRequest
+from consentry.ir.graph import CheckResult, Compute, StagePlan
 from consentry.ir.plan import (
     Column,
     FormRequest,
@@ -18,7 +19,7 @@ from consentry.ir.plan import (
     ReuseRequest,
 )
 from consentry.ir.scans import KeySet, ScanSpec
-from consentry.ir.stages import FragmentKeys, Stage, StagePlan, StageRequest
+from consentry.ir.stages import FragmentKeys, StageRequest
 from consentry.model.identity import NodeId
 from consentry.model.part_files import PartFile
 from consentry.runtime.priority import Priority
@@ -122,7 +123,7 @@ class RetainedOutput(Struct, frozen=True, array_like=True):
 
 
 class StagedInput(Struct, frozen=True):
-    fragment_name: str  # Or the name of one of `Job.relations`
+    fragment_name: str  # The name of one of `Job.relations`
     owner: str
     part: SpooledInput
     first_row_id: int | None = None  # By default, the ids continue from the previous input's
@@ -135,14 +136,16 @@ class Relation(Struct, frozen=True):
     columns: tuple[Column, ...]
     has_row_ids: bool = False
     has_owner_column: bool = False
+    step_sql: str = ""  # Of a `Load`
 
     @classmethod
     def from_fragment(cls, fragment: Fragment, name: str | None = None) -> "Relation":
         return cls(name or fragment.name, fragment.columns, True, fragment.owner is None)
 
 
-class StageTask(Struct, frozen=True):
-    stage: Stage
+class Partition(Struct, frozen=True):
+    """The buckets of one evaluation of a stage."""
+
     first_bucket: int  # No other task of the stage has it. An output without a hash stays in it
     bucket_count: int
     engine_version: str
@@ -165,19 +168,22 @@ class StepTarget(Struct, frozen=True):
 
 
 class Job(Struct, frozen=True, kw_only=True):
-    plan: Plan
-    parameters: tuple[Parameter, ...]
-    function: Function | None
-    conditions: Conditions  # `pre` is ignored: owners evaluate it
+    """One evaluation of `task`."""
+
+    task: Compute
+    relations: tuple[Relation, ...]  # One for each of `task.inputs`
+    parameters: tuple[Parameter, ...] = ()
+    conditions: Conditions = Conditions()  # Its group sizes are bound as parameters
+    function: Function | None = None
+    result_check: CheckResult = CheckResult()
     inputs: tuple[StagedInput, ...]
-    saved_steps: dict[str, StepInput]  # By `ReusedStep.name`
+    saved_steps: dict[str, StepInput] = {}  # By `Relation.name`
     memory_bytes: int
     requester: str = ""  # "member/user". Requesters share the workers fairly
-    relations: tuple[Relation, ...] = ()  # Besides the plan's fragments: the outputs of stages
     run_bytes: int = 0  # If the job is one task of a larger run, it queues by that run's size
     thread_count_max: int | None = None
     avoids_eager_rewrites: bool = False  # Set for the retry after an expression failed on a row
-    step_target: StepTarget | None = None  # Required if the plan or the stage has steps
+    step_target: StepTarget | None = None  # Required if the task has steps
 
 
 def count_input_bytes(inputs: Iterable[StagedInput], saved_steps: Mapping[str, StepInput]) -> int:
@@ -283,8 +289,8 @@ class Workspace(Protocol):
         `UnavailableError` if another node may succeed, or `DamagedStepError`.
         """
 
-    async def compute_task(self, job: Job, task: StageTask) -> TaskResult:
-        """Stage the output of `task`, by piece. `job.relations` match the stage's inputs.
+    async def compute_task(self, job: Job, partition: Partition) -> TaskResult:
+        """Stage the output of a stage's job, by block.
 
         Raises the errors of `compute`, but only once smaller shares of the task have also failed.
         """
@@ -298,7 +304,7 @@ class Workspace(Protocol):
         """Free the disk space of `parts`. An operation that is reading one may fail."""
 
     async def collect_keys(self, job: Job) -> JoinKeys | None:
-        """Run a plan from `Plan.create_key_plan` in the sandbox. Raises the errors of `compute`.
+        """Run the job of a `SendKeys` in the sandbox. Raises the errors of `compute`.
 
         Returns None if the keys exceed `JOIN_KEY_COUNT_MAX` or `JOIN_KEY_BYTES_MAX`.
         """

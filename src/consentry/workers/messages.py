@@ -7,12 +7,13 @@ from enum import StrEnum
 
 from msgspec import Struct
 
-from consentry.ir.plan import Parameter, Plan
+from consentry.ir.graph import CheckResult, Compute
+from consentry.ir.plan import Parameter
 from consentry.model.errors import ConsentryError
 from consentry.model.identity import MemberInfo
 from consentry.wire.contract import Conditions
 from consentry.wire.retention import ScanKeys
-from consentry.workers.interface import InputEstimate, Relation, StageTask
+from consentry.workers.interface import InputEstimate, Partition, Relation
 
 BUCKETED_BYTES_MAX = 128 << 20  # The rows that a worker holds while it divides them into buckets
 
@@ -130,14 +131,15 @@ StepSummaries = dict[str, list[ObjectSummary]]  # Of the step files, by `Step.na
 
 
 class ComputeRequest(Struct, frozen=True, kw_only=True):
-    plan: Plan
+    task: Compute
+    relations: tuple[Relation, ...]
     parameters: tuple[Parameter, ...]
     conditions: Conditions
     inputs: list[InputPart]
-    saved_steps: dict[str, list[list[ObjectFile]]]  # Each piece's step files, by `ReusedStep.name`
+    saved_steps: dict[str, list[list[ObjectFile]]]  # Each piece's step files, by `Relation.name`
     steps: dict[str, list[ObjectFile]]  # Empty step files, by `Step.name`
     memory_bytes: int
-    relations: tuple[Relation, ...] = ()
+    result_check: CheckResult = CheckResult()
     thread_count_max: int | None = None
     avoids_eager_rewrites: bool = False
 
@@ -153,7 +155,7 @@ class TaskShare(Struct, frozen=True, array_like=True):
 
 class TaskRequest(Struct, frozen=True):
     job: ComputeRequest
-    task: StageTask
+    partition: Partition
     shares: list[TaskShare]
     first_task_index: int
     is_compressed: bool

@@ -4,14 +4,17 @@ import duckdb
 import pytest
 from msgspec.structs import replace
 
+from consentry.ir.graph import (
+    TaskInput,
+)
 from consentry.ir.plan import Column, Plan, Query
-from consentry.ir.stages import TASK_INDEX_PARAMETER, Stage, StageInput, find_block_indexes
+from consentry.ir.stages import TASK_INDEX_PARAMETER, find_block_indexes
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import ConflictError, RefusedError
 from consentry.owner.scan.scanners import Scanners
-from consentry.wire.contract import Conditions
-from consentry.workers.interface import BucketHash, Job, Relation, StagedInput, StageTask
+from consentry.workers.interface import BucketHash, Job, Partition, Relation, StagedInput
 from tests.support.engine import create_scan, open_workspace, read_result
+from tests.support.task_graphs import create_stage, describe_job
 
 VALUES = {
     "n": ("BIGINT", "range"),
@@ -33,14 +36,10 @@ NUMBERS = (Column("n", "BIGINT"),)
 
 def create_job(inputs, relations, sql="", memory_bytes=1 << 28):
     return Job(
-        plan=Plan((), (Query("sql", sql, NUMBERS),), ()),
-        parameters=(),
-        function=None,
-        conditions=Conditions(),
+        **describe_job(Plan((), (Query("sql", sql, NUMBERS),), ()), relations=relations),
         inputs=tuple(inputs),
         saved_steps={},
         memory_bytes=memory_bytes,
-        relations=relations,
         run_bytes=1 << 30,
     )
 
@@ -100,7 +99,9 @@ def test_task_that_exceeds_memory_is_divided(run_scenario, distribution):
     """`list` cannot spill. The rows of a broadcast cannot be divided, so that task is refused."""
     hash_sql = "hash(n)" if distribution == "hash" else None
     sql = "SELECT len(list(repeat(n::VARCHAR, 20)))::BIGINT AS n FROM r"
-    stage = Stage("s", (StageInput("r", "f", distribution, hash_sql),), sql, NUMBERS, "hash(n)")
+    stage = create_stage(
+        "s", (TaskInput("r", "f", distribution, hash_sql),), sql, NUMBERS, "hash(n)"
+    )
 
     @run_scenario(memory_bytes=128 << 20)
     async def _(escrow, owner):
@@ -109,7 +110,9 @@ def test_task_that_exceeds_memory_is_divided(run_scenario, distribution):
             parts = await pull_buckets(workspace, owner, [0, 1, 2, 3])
             inputs = [StagedInput("r", owner.name, part) for part in parts]
             job = create_job(inputs, (Relation("r", NUMBERS),), memory_bytes=128 << 20)
-            computation = workspace.compute_task(job, StageTask(stage, 0, 4, duckdb.__version__))
+            computation = workspace.compute_task(
+                replace(job, task=stage), Partition(0, 4, duckdb.__version__)
+            )
             if distribution == "broadcast":
                 with pytest.raises(RefusedError, match="memory limit"):
                     await computation
@@ -125,15 +128,16 @@ def test_task_that_exceeds_memory_is_divided(run_scenario, distribution):
 @pytest.mark.parametrize(("block_bytes", "piece_count"), [(0, 20), (9000, 10), (1 << 20, 5)])
 def test_small_output_has_fewer_pieces(run_scenario, block_bytes, piece_count):
     """A consumer of some of a piece's buckets reads only their rows."""
-    inputs, relations = (StageInput("r", "f", "hash", "hash(n)"),), (Relation("r", NUMBERS),)
-    stage = Stage("s", inputs, "FROM r", NUMBERS, "hash(n)")
-    task = StageTask(stage, 0, 20, duckdb.__version__, block_bytes=block_bytes)
+    inputs, relations = (TaskInput("r", "f", "hash", "hash(n)"),), (Relation("r", NUMBERS),)
+    stage = create_stage("s", inputs, "FROM r", NUMBERS, "hash(n)")
+    task = Partition(0, 20, duckdb.__version__, block_bytes=block_bytes)
 
     @run_scenario()
     async def _(escrow, owner):
         async def compute_task(task, parts):
             inputs = [StagedInput("r", owner.name, part) for part in parts]
-            return (await workspace.compute_task(create_job(inputs, relations), task)).parts
+            job = replace(create_job(inputs, relations), task=stage)
+            return (await workspace.compute_task(job, task)).parts
 
         async with open_workspace(escrow) as workspace:
             serve_buckets(owner, "SELECT range AS n FROM range(9000)", NUMBERS)
@@ -158,9 +162,10 @@ def test_rows_of_a_hot_key_are_divided_among_workers(
     run_scenario, distribution, is_divisible, expected_share_count
 ):
     hash_sql = "hash(n)" if distribution == "hash" else None
-    inputs = (StageInput("r", "f", distribution, hash_sql, is_divisible),)
+    inputs = (TaskInput("r", "f", distribution, hash_sql, is_divisible),)
     sql = f"SELECT count(*) * 1000 + ${TASK_INDEX_PARAMETER} AS n FROM r"
-    task = StageTask(Stage("s", inputs, sql, NUMBERS, "hash(n)"), 0, 4, duckdb.__version__)
+    stage = create_stage("s", inputs, sql, NUMBERS, "hash(n)")
+    task = Partition(0, 4, duckdb.__version__)
 
     @run_scenario()
     async def _(escrow, owner):
@@ -168,7 +173,9 @@ def test_rows_of_a_hot_key_are_divided_among_workers(
             serve_buckets(owner, "SELECT 7::BIGINT AS n FROM range(500000)", NUMBERS)
             parts = await pull_buckets(workspace, owner, [0, 1, 2, 3])
             staged = [StagedInput("r", owner.name, part) for part in parts]
-            job = replace(create_job(staged, (Relation("r", NUMBERS),)), thread_count_max=3)
+            job = replace(
+                create_job(staged, (Relation("r", NUMBERS),)), task=stage, thread_count_max=3
+            )
             parts = (await workspace.compute_task(job, task)).parts.values()
             for sql, expected in [
                 ("SELECT sum(n // 1000)::BIGINT FROM r", 500_000),

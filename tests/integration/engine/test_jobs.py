@@ -7,6 +7,9 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from consentry.contracts.parameters import create_parameters
+from consentry.ir.graph import (
+    CheckResult,
+)
 from consentry.ir.plan import (
     STAGED_ROW_ID,
     Column,
@@ -16,6 +19,7 @@ from consentry.ir.plan import (
     Query,
     ReusedStep,
     Step,
+    TableSchema,
 )
 from consentry.model.encoding import encode
 from consentry.model.errors import (
@@ -39,6 +43,7 @@ from tests.support.engine import (
     stage_job,
     wait_until,
 )
+from tests.support.task_graphs import describe_job
 
 ROWS_SQL = "SELECT range AS id, range % 10 AS key, 'secret' || range AS text FROM range({})"
 ALL_TYPES_SQL = "SELECT * EXCLUDE (empty_struct, medium_enum, large_enum) FROM test_all_types()"
@@ -47,7 +52,7 @@ ALL_TYPES_SQL = "SELECT * EXCLUDE (empty_struct, medium_enum, large_enum) FROM t
 def replace_query(job, sql, **fields):
     """Return `job` with a query that the planner has not seen."""
     query = Query("sql", sql, (Column("value", "BIGINT"),), **fields)
-    return replace(job, plan=replace(job.plan, queries=(query,)))
+    return replace(job, task=replace(job.task, queries=(query,)))
 
 
 @pytest.mark.parametrize(
@@ -101,7 +106,7 @@ def test_every_type_survives_a_fragment_and_a_step(run_scenario):
             )
             plan = Plan((Fragment("_fragment_0", None, scan.spec),), (query,), (), (step,))
             inputs = (StagedInput("_fragment_0", owner.name, part),)
-            output = await workspace.compute(replace(job, plan=plan, inputs=inputs))
+            output = await workspace.compute(replace(job, **describe_job(plan, inputs=inputs)))
         actual = await read_result(escrow, output.result)
         assert (
             list(zip(*(c.to_pylist() for c in actual.columns), strict=True)) == expected.fetchall()
@@ -224,7 +229,7 @@ def test_subquery_does_not_fail_on_rows_that_no_outer_row_selects(run_scenario):
         async with open_workspace(escrow) as workspace:
             job = await stage_job(escrow, [owner], workspace, sql)
             with pytest.raises(RefusedError):  # This drops `has_eager_rewrite`
-                await workspace.compute(replace_query(job, job.plan.queries[0].sql))
+                await workspace.compute(replace_query(job, job.task.queries[0].sql))
             assert (await workspace.compute(job)).row_count == 0
 
 
@@ -265,10 +270,10 @@ def test_warm_worker_keeps_nothing_of_the_previous_job(run_scenario, list_worker
         owner.write_part(ROWS_SQL.format(10))
         async with open_workspace(escrow) as workspace:
             job = await stage_job(escrow, [owner], workspace, "FROM alliance.t")
-            await workspace.compute(replace(job, conditions=Conditions(post=("SELECT true",))))
+            await workspace.compute(replace(job, result_check=CheckResult(None, ("SELECT true",))))
             await workspace.compute(job)
             (worker,) = list_workers("compute")
-            empty_job = replace(job, plan=replace(job.plan, fragments=()), inputs=())
+            empty_job = replace(job, task=replace(job.task, inputs=()), relations=(), inputs=())
             output = await workspace.compute(replace_query(empty_job, catalog_sql))
         assert (await read_result(escrow, output.result))[0][0].as_py() == 0
         assert list_workers("compute") == [worker]
@@ -340,17 +345,18 @@ def test_saved_step_is_encrypted_reusable_and_deletable(run_scenario):
                 inputs=(),
                 saved_steps={reused.name: StepInput(job.step_target.key, (piece,))},
             )
-            plan = replace(reuse_job.plan, fragments=(), steps=(), reused_steps=(reused,))
-            output = await workspace.compute(replace(reuse_job, plan=plan))
+            plan = Plan((), reuse_job.task.queries, (), reused_steps=(reused,))
+            reuse_job = replace(reuse_job, **describe_job(plan))
+            output = await workspace.compute(reuse_job)
             assert (await read_result(escrow, output.result))[0][0].as_py() == 45
             other_key = {reused.name: StepInput(bytes(32), (piece,))}
             with pytest.raises(DamagedStepError, match="corrupt"):
-                await workspace.compute(replace(reuse_job, plan=plan, saved_steps=other_key))
+                await workspace.compute(replace(reuse_job, saved_steps=other_key))
             assert await escrow.engine.steps.list_pieces() == [piece.piece_id]
             await escrow.engine.steps.delete_piece(piece.piece_id)
             assert await escrow.engine.steps.list_pieces() == []
             with pytest.raises(DamagedStepError, match="missing"):
-                await workspace.compute(replace(reuse_job, plan=plan))
+                await workspace.compute(reuse_job)
 
 
 def test_planner_results_are_shared_and_its_errors_pass_through(run_scenario):
@@ -367,8 +373,9 @@ def test_count_rows_applies_the_row_filter(run_scenario):
     @run_scenario()
     async def _(escrow, owner):
         path = owner.write_part(ROWS_SQL.format(100))
-        async with open_workspace(escrow) as workspace:
-            job = await stage_job(escrow, [owner], workspace, "FROM alliance.t WHERE key = 3")
-        scan = Scan(job.plan.fragments[0].spec, (), describe_part(path), create_part_files(path))
+        tables = (TableSchema(None, "t", describe_part(path)),)
+        request = PlanRequest((("sql", "FROM alliance.t WHERE key = 3"),), tables)
+        plan = await escrow.engine.create_plan(request)
+        scan = Scan(plan.fragments[0].spec, (), describe_part(path), create_part_files(path))
         assert await owner.engine.count_rows(scan) == 10
         assert await owner.engine.count_rows(replace(scan, parts=())) == 0

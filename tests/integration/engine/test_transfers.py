@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from consentry.ir.plan import Fragment, Plan, Query
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
-from consentry.wire.contract import Conditions
 from consentry.workers.interface import InputEstimate, Job, ScanEstimate, StagedInput
 from tests.support.engine import (
     create_scan,
@@ -19,6 +18,7 @@ from tests.support.engine import (
     select_value,
     wait_until,
 )
+from tests.support.task_graphs import describe_job
 
 SMALL_SCAN = create_scan("SELECT range AS n FROM range(1000)")
 SILENT_SQL = "SELECT count(*) AS n FROM range(1000000000000) WHERE hash(range) = 0"
@@ -49,12 +49,11 @@ def create_bulk_scan(owner, part_count, sql="n"):
 async def read_values(escrow, workspace, scan, part):
     fragment = Fragment("_fragment_0", "bank_01", scan.spec)
     job = Job(
-        plan=Plan(
-            (fragment,), (Query("sql", f"SELECT n FROM {fragment.name}", fragment.columns),), ()
+        **describe_job(
+            Plan(
+                (fragment,), (Query("sql", f"SELECT n FROM {fragment.name}", fragment.columns),), ()
+            )
         ),
-        parameters=(),
-        function=None,
-        conditions=Conditions(),
         inputs=(StagedInput(fragment.name, "bank_01", part),),
         saved_steps={},
         memory_bytes=1 << 30,

@@ -13,7 +13,6 @@ from consentry.engine.service import WorkerEngine
 from consentry.ir.plan import PlanRequest
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import Roster
-from consentry.wire.contract import Conditions
 from consentry.workers.fork_server import start_fork_server
 from consentry.workers.interface import Job
 from tests.support.engine import (
@@ -23,6 +22,7 @@ from tests.support.engine import (
     stage_job,
     wait_until,
 )
+from tests.support.task_graphs import describe_job
 
 NODE_SCRIPT = """
 import asyncio, pathlib, sys, time
@@ -155,10 +155,7 @@ def test_sandbox_is_refused_if_it_would_expose_the_node_key(tmp_path, fork_serve
         await engine.start("127.0.0.1", 0)
         try:
             job = Job(
-                plan=await engine.create_plan(PlanRequest((("sql", "SELECT 1"),), ())),
-                parameters=(),
-                function=None,
-                conditions=Conditions(),
+                **describe_job(await engine.create_plan(PlanRequest((("sql", "SELECT 1"),), ()))),
                 inputs=(),
                 saved_steps={},
                 memory_bytes=1 << 30,

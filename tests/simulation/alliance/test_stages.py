@@ -21,7 +21,7 @@ def slow_tasks(monkeypatch, seconds):
     compute_task, started = FakeWorkspace.compute_task, []
 
     async def compute_slowly(workspace, job, task):
-        started.append((workspace.machine, task.stage.name))
+        started.append((workspace.machine, job.task.name))
         await asyncio.sleep(seconds)
         return await compute_task(workspace, job, task)
 

@@ -6,6 +6,9 @@ import duckdb
 from msgspec import structs
 
 from consentry.contracts.parameters import create_parameters, get_python_value
+from consentry.ir.graph import (
+    SendKeys,
+)
 from consentry.ir.plan import (
     MIN_GROUP_SIZE_PARAMETER,
     STAGED_ROW_ID,
@@ -20,6 +23,7 @@ from consentry.ir.scan_sql import format_scan
 from consentry.ir.scans import JOIN_KEYS_RELATION
 from consentry.planner.api import SESSION_SQL, create_plan, create_reuse_plan, find_tables
 from consentry.wire.contract import MIN_RESULT_GROUP_SIZE_PARAMETER
+from tests.support.task_graphs import create_key_plan
 
 
 def connect():
@@ -140,7 +144,7 @@ class Alliance:
         """Return `plan` with the target of each key flow restricted to that flow's keys."""
         reduced = {}
         for flow in plan.key_flows:
-            self.stage(plan.create_key_plan(flow), values)
+            self.stage(create_key_plan(plan, SendKeys((flow,))), values)
             name = f"keys_of{flow.target_fragment}"
             self.pooled.register(name, self.escrow.sql(flow.keys_sql).to_arrow_table())
             sql = format_matched_scan(plan, flow.target_fragment, flow.key_match)

@@ -5,9 +5,14 @@ from itertools import groupby
 
 from msgspec.structs import replace
 
+from consentry.ir.graph import (
+    CheckKeys,
+    SendKeys,
+)
 from consentry.ir.scan_sql import format_scan
 from consentry.ir.scans import JOIN_KEYS_RELATION
 from tests.support.planner.execution import fetch_table, format_matched_scan, narrow_fragments
+from tests.support.task_graphs import create_key_plan
 
 
 class ReducedRun:
@@ -49,7 +54,9 @@ class ReducedRun:
         return f"(WITH {JOIN_KEYS_RELATION} AS ({keys_sql}) FROM ({sql}))"
 
     def _apply_local_join(self, join):
-        if join.check is not None and self._query_escrow(self.plan.create_check_plan(join)):
+        if join.check is not None and self._query_escrow(
+            create_key_plan(self.plan, CheckKeys(join))
+        ):
             self.outcomes.append("failed check")
             return
         self.outcomes.append(
@@ -70,7 +77,7 @@ class ReducedRun:
 
     def _apply_key_flow(self, flow):
         if not flow.is_traced:
-            keys = self._query_escrow(self.plan.create_key_plan(flow))
+            keys = self._query_escrow(create_key_plan(self.plan, SendKeys((flow,))))
             self.outcomes.append("expression" if flow.source_key else "column")
             self.key_counts.append(len(keys))
             sql = self._bind_keys(flow, keys)
@@ -80,7 +87,9 @@ class ReducedRun:
         whole_sql = format_scan(self.plan.get_fragment(flow.target_fragment).spec)
         self._set_sql(flow.target_fragment, f"FROM ({whole_sql}) LIMIT 0")
         hops, sent = [], set()
-        while (keys := set(self._query_escrow(self.plan.create_key_plan(flow))) - sent) or not hops:
+        while (
+            keys := set(self._query_escrow(create_key_plan(self.plan, SendKeys((flow,))))) - sent
+        ) or not hops:
             hops.append(self._bind_keys(flow, keys, is_first_hop=not hops))
             self._set_sql(flow.target_fragment, " UNION ALL ".join(hops))
             self.key_counts.append(len(keys))

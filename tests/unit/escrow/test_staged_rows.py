@@ -3,18 +3,14 @@
 import duckdb
 import pytest
 
-from consentry.escrow.stages.layout import ExecutionLayout, can_combine_scans
+from consentry.escrow.stages.layout import can_combine_scans
 from consentry.ir.plan import Column, PlanRequest, TableSchema
 from consentry.ir.scan_sql import format_scan
 from consentry.planner import api
 from tests.support.planner.stage_execution import plan_stages
 
-BUCKET_COUNT = 4
 COLUMNS = (Column("payee", "BIGINT"), Column("booked", "TIMESTAMP"), Column("fee", "BIGINT"))
 JOIN_SQL = "FROM alliance.payments a LEFT JOIN alliance.receipts b USING (payee)"
-ROWS_SQL = """
-    SELECT NULL::BIGINT AS payee, TIMESTAMP '2026-01-01' + to_hours(range) AS booked
-    FROM range(1000)"""
 
 
 def plan_left_join(items_sql, suffix_sql=""):
@@ -23,11 +19,9 @@ def plan_left_join(items_sql, suffix_sql=""):
     request = PlanRequest((("sql", f"SELECT {items_sql} {JOIN_SQL} {suffix_sql}"),), tables)
     plan = api.create_plan(request)
     stage_plan = plan_stages(request, plan, lambda _: 1 << 30)
-    layout = ExecutionLayout(
-        "contract", "run", {}, plan.fragments, stage_plan, None, BUCKET_COUNT, 1, 1, ()
-    )
     fragment = next(item for item in plan.fragments if item.table == "payments")
-    assert layout.get_layout(fragment.name).spreads_nulls
+    layout = next(item for item in stage_plan.layouts if item.fragment_name == fragment.name)
+    assert layout.spreads_nulls
     return request, layout, fragment
 
 
@@ -44,7 +38,7 @@ def test_scans_are_combined_only_if_they_share_a_row_of_each_group(items_sql, ex
         return set(duckdb.sql(f"WITH {source} {sql}").fetchall())
 
     has_common_row = bool(scan_rows(rows) & (scan_rows(rows[:1]) | scan_rows(rows[1:])))
-    assert can_combine_scans(layout.plan, fragment) == has_common_row == expected
+    assert can_combine_scans(layout, fragment.apply_reduction().spec) == has_common_row == expected
 
 
 @pytest.mark.parametrize(
@@ -61,4 +55,4 @@ def test_only_a_real_limit_prevents_combined_scans(items_sql, suffix_sql, expect
     request = PlanRequest((("sql", f"SELECT {items_sql} {JOIN_SQL} {suffix_sql}"),), tables)
     fragment = next(item for item in api.create_plan(request).fragments if item.table == "payments")
     assert fragment.reduction is not None
-    assert can_combine_scans(layout.plan, fragment) == expected
+    assert can_combine_scans(layout, fragment.apply_reduction().spec) == expected

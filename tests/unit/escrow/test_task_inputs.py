@@ -1,28 +1,36 @@
 """The size of a task's inputs is linear in the number of earlier tasks."""
 
 from itertools import pairwise
-from types import SimpleNamespace
 
-from consentry.escrow.stages.graph import TaskGraph, format_task_key
 from consentry.escrow.stages.layout import ExecutionLayout
 from consentry.escrow.stages.messages import Location, TaskOutput
-from consentry.ir.plan import Plan
-from consentry.ir.stages import Stage, StageInput, StagePlan
+from consentry.escrow.stages.scheduler import Scheduler, format_task_key
+from consentry.ir.graph import (
+    CheckResult,
+    Compute,
+    Exchange,
+    TaskGraph,
+    TaskInput,
+    create_inputs,
+)
+from consentry.ir.stages import FragmentLayout
 from consentry.model.identity import NodeId
+from tests.support.task_graphs import create_stage
 
 BUCKET_COUNT = 16
 
 
 def create_graph(home):
-    names = ["fragment", "first", "second", "third"]
+    names = ["fragment_buckets", "first", "second", "third"]
     stages = tuple(
-        Stage(name, (StageInput(source, source, "hash", source),), "", (), name, False)
+        create_stage(name, (TaskInput(source, source, "hash", source),), "", (), name, False)
         for source, name in pairwise(names)
     )
-    plan = StagePlan((), stages, Plan((), (), ()), ("third",), (), "")
-    fragments = (SimpleNamespace(name="fragment"),)
-    layout = ExecutionLayout("", "", {}, fragments, plan, None, BUCKET_COUNT, 1, 1, ())
-    return TaskGraph(layout, home, [home])
+    tasks = (Exchange(FragmentLayout("fragment", (0,))), *stages)
+    result = Compute("result", create_inputs("third"), ())
+    graph = TaskGraph((), tasks, result, CheckResult(), BUCKET_COUNT)
+    layout = ExecutionLayout("", "", {}, graph, None, 1, 1, ())
+    return Scheduler(layout, home, [home])
 
 
 def test_task_lists_each_execution_behind_it_once():
@@ -36,6 +44,6 @@ def test_task_lists_each_execution_behind_it_once():
             counts[task.name] = len(items)
             for bucket in task.buckets:  # As if no buckets were grouped
                 key = format_task_key(task.name, bucket)
-                ids = dict(items) | ({} if task.name == "fragment" else {key: key})
+                ids = dict(items) | ({} if task.name == "fragment_buckets" else {key: key})
                 graph.end_task(task, TaskOutput("", task.name, (bucket,), ids, key, home, (), {}))
     assert (counts["second"], counts["third"]) == (BUCKET_COUNT, 2 * BUCKET_COUNT)

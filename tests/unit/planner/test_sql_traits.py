@@ -2,9 +2,13 @@
 
 import pytest
 
+from consentry.ir.graph import (
+    SendKeys,
+)
 from consentry.ir.plan import Column, PlanRequest, SqlTraits, TableSchema
 from consentry.planner.api import create_plan
 from tests.support.planner.stage_execution import plan_stages
+from tests.support.task_graphs import create_key_plan
 
 TABLES = (TableSchema(None, "t", (Column("a", "BIGINT"), Column("b", "BIGINT"))),)
 PAIRS_SQL = "SELECT x.a, y.b FROM alliance.t x POSITIONAL JOIN alliance.t y"
@@ -30,5 +34,5 @@ def test_recursion_of_a_final_job_and_of_a_key_job_is_generated():
     request = PlanRequest((("sql", TRACE_SQL),), TABLES, shared_join_keys=("t.b",))
     plan = create_plan(request)
     final = plan_stages(request, plan, lambda _: 1 << 30).final
-    for item in (final, plan.create_key_plan(plan.key_flows[0])):
+    for item in (final, create_key_plan(plan, SendKeys((plan.key_flows[0],)))):
         assert item.queries[0].traits == SqlTraits(has_generated_recursion=True)

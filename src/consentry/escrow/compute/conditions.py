@@ -1,35 +1,25 @@
 """Output conditions. A condition refuses the whole result; it never changes it."""
 
-from collections.abc import Iterable
-
 import duckdb
 import pyarrow
 
 from consentry.escrow.compute.session import Batches, Session, translate_error
 from consentry.escrow.store.result_format import ResultSink
-from consentry.ir.plan import Query
+from consentry.ir.graph import CheckGroups, CheckResult
 from consentry.model.errors import RefusalReason, RefusedError
-from consentry.wire.contract import Conditions
 from consentry.workers.messages import ObjectFile, ObjectSummary
 
 _QUOTED_LENGTH_MAX = 5000
 
 
-def run_group_checks(session: Session, queries: Iterable[Query], conditions: Conditions) -> None:
-    """Enforce `min_group_size`. This must precede all other SQL of the contract."""
-    if conditions.min_group_size is None or conditions.allows_single_values:
-        return
-    for query in queries:
-        if query.group_check_sql is None:
-            raise _create_refusal(
-                f"min_group_size={conditions.min_group_size} cannot be enforced, because "
-                f"{query.name} is not in a safe form"
-            )
-        _run_group_check(session, query.group_check_sql, conditions.min_group_size)
-
-
-def _run_group_check(session: Session, sql: str, size_min: int) -> None:
-    (row,) = session.open_reader(sql).read_all().to_pylist()
+def run_group_check(session: Session, check: CheckGroups) -> None:
+    size_min = check.size_min
+    if check.sql is None:
+        raise _create_refusal(
+            f"min_group_size={size_min} cannot be enforced, because "
+            f"{check.query_name} is not in a safe form"
+        )
+    (row,) = session.open_reader(check.sql).read_all().to_pylist()
     size = row["size"]
     # One message for every cause, so that it says nothing about the values of a small group.
     if size is not None and size < size_min:
@@ -46,15 +36,15 @@ def _run_group_check(session: Session, sql: str, size_min: int) -> None:
         )
 
 
-def check_postconditions(session: Session, conditions: Conditions, row_count: int) -> None:
+def check_postconditions(session: Session, check: CheckResult, row_count: int) -> None:
     """Check the relation `result`, which has `row_count` rows.
 
     One party's statement must disclose nothing about a result that another party refuses. So the
     row limit comes first, and the refusal is the same for each statement that is false or fails.
     """
-    _check_row_count(conditions, row_count)
-    if not all(_evaluate_postcondition(session, statement) for statement in conditions.post):
-        statements = " or ".join(map(repr, conditions.post))[:_QUOTED_LENGTH_MAX]
+    _check_row_count(check, row_count)
+    if not all(_evaluate_postcondition(session, statement) for statement in check.statements):
+        statements = " or ".join(map(repr, check.statements))[:_QUOTED_LENGTH_MAX]
         raise _create_refusal(f"the postcondition {statements} does not hold")
 
 
@@ -73,15 +63,15 @@ def _evaluate_postcondition(session: Session, statement: str) -> bool:
     return 0 < row_count == true_count
 
 
-def _check_row_count(conditions: Conditions, row_count: int) -> None:
-    if conditions.max_result_rows is not None and row_count > conditions.max_result_rows:
+def _check_row_count(check: CheckResult, row_count: int) -> None:
+    if check.row_count_max is not None and row_count > check.row_count_max:
         raise _create_refusal(
-            f"the result has more than max_result_rows={conditions.max_result_rows} rows"
+            f"the result has more than max_result_rows={check.row_count_max} rows"
         )
 
 
 def write_result(
-    schema: pyarrow.Schema, batches: Batches, conditions: Conditions, target: ObjectFile
+    schema: pyarrow.Schema, batches: Batches, check: CheckResult, target: ObjectFile
 ) -> ObjectSummary:
     """Encrypt `batches` under the fields of `schema`. Stop as soon as there are too many rows."""
     sink = ResultSink(target)
@@ -89,7 +79,7 @@ def write_result(
     with pyarrow.ipc.new_stream(sink, schema) as writer:
         for batch in batches:
             row_count += batch.num_rows
-            _check_row_count(conditions, row_count)
+            _check_row_count(check, row_count)
             writer.write_batch(pyarrow.RecordBatch.from_arrays(batch.columns, schema=schema))
     return sink.finish(row_count)
 

@@ -20,7 +20,7 @@ from consentry.escrow.compute.task_shares import (
 )
 from consentry.escrow.store.object_files import ObjectFiles, open_object_files
 from consentry.escrow.store.step_writes import StepWrites, TaskPieces
-from consentry.ir.plan import Plan
+from consentry.ir.graph import Compute
 from consentry.model.errors import ConsentryError, RefusalReason, RefusedError, UnavailableError
 from consentry.runtime.environment import Environment
 from consentry.runtime.preemption import retry_if_preempted
@@ -35,7 +35,7 @@ from consentry.workers.handle import (
     WorkerFailedError,
     retry_if_hung,
 )
-from consentry.workers.interface import Job, JobOutput, JoinKeys, StageTask, count_input_bytes
+from consentry.workers.interface import Job, JobOutput, JoinKeys, Partition, count_input_bytes
 from consentry.workers.linux import create_memory_file
 from consentry.workers.messages import (
     BucketSegment,
@@ -110,7 +110,7 @@ class JobRunner:
         try:
             return await self._run_with_limits(job, compute)
         except RefusedError as error:
-            if not may_fail_in_rewrite(job.plan, error):
+            if not may_fail_in_rewrite(job.task, error):
                 raise
         return await self._run_with_limits(replace(job, avoids_eager_rewrites=True), compute)
 
@@ -118,10 +118,10 @@ class JobRunner:
         return await self._run_with_limits(job, partial(self._collect_keys, inputs))
 
     async def compute_task(
-        self, job: Job, inputs: list[InputPart], task: StageTask
+        self, job: Job, inputs: list[InputPart], partition: Partition
     ) -> tuple[dict[int, SegmentFile], TaskPieces]:
         """Return the output by bucket, and the saved pieces. All buckets share one file."""
-        return await self._run_with_limits(job, partial(self._compute_task, inputs, task))
+        return await self._run_with_limits(job, partial(self._compute_task, inputs, partition))
 
     @contextlib.contextmanager
     def refuse_past_limits(self) -> Iterator[None]:
@@ -221,28 +221,26 @@ class JobRunner:
             )
 
     async def _compute_task(
-        self, inputs: list[InputPart], task: StageTask, job: Job
+        self, inputs: list[InputPart], partition: Partition, job: Job
     ) -> tuple[dict[int, SegmentFile], TaskPieces]:
         """Only the last retry, on one thread and with all memory, runs shares in sequence."""
-        divisions = [list_parallel_shares(task.stage, job)]
+        divisions = [list_parallel_shares(job.task, job)]
         if (job.thread_count_max, job.memory_bytes) == (1, self._config.memory_bytes):
-            divisions = list_divisions(task.stage)
+            divisions = list_divisions(job.task)
         nodes = self._environment.roster.get_member(self._environment.member).nodes
         is_compressed = are_remote([node.data_address for node in nodes])
-        first_index = task.first_bucket * SHARE_COUNT_MAX
+        first_index = partition.first_bucket * SHARE_COUNT_MAX
         # A node runs several tasks at once, so each writes with one thread.
-        step_file_count = self._choose_step_file_count(job) if task.stage.is_single else 1
+        step_file_count = self._choose_step_file_count(job) if job.task.is_single else 1
         while True:
             shares = divisions.pop(0)
             try:
                 with open_object_files(self._config) as files:
                     writes = StepWrites(self._environment, files, job.step_target)
-                    steps = [
-                        writes.create_pieces(task.stage.steps, step_file_count) for _ in shares
-                    ]
+                    steps = [writes.create_pieces(job.task.steps, step_file_count) for _ in shares]
                     job_request = _open_request(job, inputs, files)
                     request = TaskRequest(
-                        job_request, task, shares, first_index, is_compressed, steps
+                        job_request, partition, shares, first_index, is_compressed, steps
                     )
                     outputs, summaries = await self._call_task(job, request, writes.step_files)
                     return outputs, writes.describe_pieces(summaries)
@@ -260,7 +258,7 @@ class JobRunner:
             job_request = replace(request.job, memory_bytes=job.memory_bytes, thread_count_max=1)
             requests = [
                 TaskRequest(
-                    job_request, request.task, [share], index, request.is_compressed, [steps]
+                    job_request, request.partition, [share], index, request.is_compressed, [steps]
                 )
                 for index, (share, steps) in enumerate(
                     zip(request.shares, request.steps, strict=True), request.first_task_index
@@ -304,14 +302,14 @@ class JobRunner:
         result_id = self._environment.create_id()
         with open_object_files(self._config) as files, contextlib.ExitStack() as temporary_files:
             writes = StepWrites(self._environment, files, job.step_target)
-            step_files = writes.create_pieces(job.plan.steps, self._choose_step_file_count(job))
+            step_files = writes.create_pieces(job.task.steps, self._choose_step_file_count(job))
             request = replace(_open_request(job, inputs, files), steps=step_files)
             target = files.open_result(result_id, "x+")
             query_files = {
                 query.name: temporary_files.enter_context(
                     tempfile.TemporaryFile(buffering=0, dir=self._config.spill_directory)
                 )
-                for query in (job.plan.queries if job.function else ())
+                for query in (job.task.queries if job.function else ())
             }
             outputs = [*writes.step_files, target.file, *query_files.values()]
             async with self._acquire_worker(job, inputs, outputs, target.file) as worker:
@@ -362,7 +360,7 @@ class JobRunner:
             # The function's process is gone, so it cannot change the output after it is checked.
             result = await worker.call(
                 "escrow.compute.worker:store_function_output",
-                (output_file, request.conditions, request.memory_bytes, target),
+                (output_file, request.result_check, request.memory_bytes, target),
                 ObjectSummary,
             )
         return result, steps
@@ -424,9 +422,9 @@ class JobRunner:
         return RefusedError(RefusalReason.EXECUTION_FAILED, self._environment.member, message)
 
 
-def may_fail_in_rewrite(plan: Plan, error: RefusedError) -> bool:
-    """Return whether a job of `plan` may succeed without `EAGER_REWRITES`."""
-    return is_data_failure(error) and any(query.has_eager_rewrite for query in plan.queries)
+def may_fail_in_rewrite(task: Compute, error: RefusedError) -> bool:
+    """Return whether a job of `task` may succeed without `EAGER_REWRITES`."""
+    return is_data_failure(error) and any(query.has_eager_rewrite for query in task.queries)
 
 
 async def _call_untrusted(
@@ -453,7 +451,7 @@ def _open_request(job: Job, inputs: list[InputPart], files: ObjectFiles) -> Comp
 
 def _create_request(job: Job, inputs: list[InputPart]) -> ComputeRequest:
     return ComputeRequest(
-        plan=job.plan,
+        task=job.task,
         parameters=job.parameters,
         conditions=job.conditions,
         inputs=inputs,
@@ -461,6 +459,7 @@ def _create_request(job: Job, inputs: list[InputPart]) -> ComputeRequest:
         steps={},
         memory_bytes=job.memory_bytes,
         relations=job.relations,
+        result_check=job.result_check,
         thread_count_max=job.thread_count_max,
         avoids_eager_rewrites=job.avoids_eager_rewrites,
     )

@@ -5,17 +5,13 @@ from collections.abc import Iterator
 from itertools import chain
 
 import pyarrow
+from msgspec.structs import replace
 
 from consentry.escrow.compute.session import Batches, Session
-from consentry.escrow.compute.staged import create_relation_source
 from consentry.escrow.compute.worker import (
-    add_reused_step,
-    open_job_session,
-    save_steps,
+    open_task,
     verify_inputs_afterwards,
 )
-from consentry.ir.stages import TASK_INDEX_PARAMETER, StageInput, format_split_filter
-from consentry.model.sql import quote_identifier
 from consentry.streams.buckets import (
     check_engine_version,
     encode_buckets,
@@ -26,8 +22,8 @@ from consentry.streams.codec.segments import EncodedSegment
 from consentry.workers import database
 from consentry.workers.checksums import add_checksum, read_segment
 from consentry.workers.encryption import write_fully
-from consentry.workers.interface import BucketHash, Relation, StageTask
-from consentry.workers.messages import BucketSegment, StepSummaries, TaskRequest, TaskShare
+from consentry.workers.interface import BucketHash, Partition
+from consentry.workers.messages import BucketSegment, StepSummaries, TaskRequest
 
 _MERGED_BYTES_MAX = 16 << 20
 
@@ -36,7 +32,7 @@ def compute_task(
     request: TaskRequest, target: io.FileIO
 ) -> tuple[list[BucketSegment], list[StepSummaries]]:
     """Write to `target` the output of each of the request's shares, which also save steps."""
-    check_engine_version(request.task.engine_version)
+    check_engine_version(request.partition.engine_version)
     with verify_inputs_afterwards(request.job):
         return _compute_shares(request, target)
 
@@ -46,15 +42,10 @@ def _compute_shares(
 ) -> tuple[list[BucketSegment], list[StepSummaries]]:
     outputs, summaries, offset = [], [], 0
     for share_index, share in enumerate(request.shares):
-        values = {TASK_INDEX_PARAMETER: request.first_task_index + share_index}
-        with open_job_session(request.job, [request.task.stage.traits], values) as session:
-            session.copies_sources = request.task.stage.has_join_cycle
-            for item, relation in zip(
-                request.task.stage.inputs, request.job.relations, strict=True
-            ):
-                _add_input(session, request, item, relation, share)
-            steps, targets = request.task.stage.steps, request.steps[share_index]
-            summaries.append(save_steps(session, request.job, steps, targets))
+        job = replace(request.job, steps=request.steps[share_index])
+        task_index = request.first_task_index + share_index
+        with open_task(job, request.partition, share, task_index) as (session, steps):
+            summaries.append(steps)
             for bucket, (segment, data) in _iter_output(session, request):
                 target.seek(offset)
                 write_fully(target, data)
@@ -79,60 +70,30 @@ def concatenate_outputs(
     return segments
 
 
-def _add_input(
-    session: Session, request: TaskRequest, item: StageInput, relation: Relation, share: TaskShare
-) -> None:
-    segments = slice(None)
-    if item.distribution == "split":
-        segments = slice(share.split_index, None, share.split_count)
-    elif item.is_divisible:
-        segments = slice(share.division_index, None, share.division_count)
-    for step in request.job.plan.reused_steps:  # Omits one of which this task has no piece
-        if step.name == item.name:
-            add_reused_step(session, request.job, step, segments)
-            return
-    source = create_relation_source(
-        relation, request.job.inputs, request.job.memory_bytes, session.prefetcher, segments
-    )
-    task, predicates = request.task, []
-    if item.hash_sql is not None and share.split_count > 1:
-        predicates.append(format_split_filter(item.hash_sql, share.split_count, share.split_index))
-    if buckets := task.input_buckets.get(item.name):
-        bucket_sql = f"({item.hash_sql}) % {task.bucket_count}::UBIGINT"
-        predicates.append(f"{bucket_sql} IN ({', '.join(map(str, buckets))})")
-    if not predicates:
-        session.add_source(item.name, source, relation.columns)
-        return
-    bucket_name = f"{item.name}_bucket"
-    session.add_source(bucket_name, source, relation.columns)
-    relation_sql = f"{quote_identifier(bucket_name)} AS {quote_identifier(item.name)}"
-    session.add_view(item.name, f"FROM {relation_sql} WHERE {' AND '.join(predicates)}")
-
-
 def _iter_output(session: Session, request: TaskRequest) -> Iterator[tuple[int, EncodedSegment]]:
-    task, stage, bucket_hash = request.task, request.task.stage, None
+    partition, stage, bucket_hash = request.partition, request.job.task, None
     if stage.hash_sql is not None:
-        bucket_hash = BucketHash(stage.hash_sql, task.bucket_count, task.engine_version)
+        bucket_hash = BucketHash(stage.hash_sql, partition.bucket_count, partition.engine_version)
     sql = f"SELECT {database.format_casts(stage.columns)} FROM (\n{stage.sql}\n)"
     sql = format_bucket_query(sql, bucket_hash)
     with session.open_reader(sql, stage.columns, is_lossless=True) as reader:
-        level, batches = _merge_buckets(reader, task) if bucket_hash else (0, reader)
-        first_piece = level * task.bucket_count if bucket_hash else task.first_bucket
-        is_compressed = request.is_compressed and not task.is_local
+        level, batches = _merge_buckets(reader, partition) if bucket_hash else (0, reader)
+        first_piece = level * partition.bucket_count if bucket_hash else partition.first_bucket
+        is_compressed = request.is_compressed and not partition.is_local
         for index, segment in encode_buckets(batches, bucket_hash, is_compressed):
             yield first_piece + index, segment
 
 
-def _merge_buckets(batches: Batches, task: StageTask) -> tuple[int, Batches]:
+def _merge_buckets(batches: Batches, partition: Partition) -> tuple[int, Batches]:
     """Return how often the bucket count was halved, and `batches` with those fewer buckets."""
     batches, buffered, byte_count = iter(batches), [], 0
     for batch in batches:
         buffered.append(batch)
         byte_count += batch.nbytes
-        if byte_count > min(task.block_bytes * task.bucket_count // 2, _MERGED_BYTES_MAX):
+        if byte_count > min(partition.block_bytes * partition.bucket_count // 2, _MERGED_BYTES_MAX):
             return 0, chain(buffered, batches)
-    level, count = 0, task.bucket_count
-    while count % 2 == 0 and byte_count <= task.block_bytes * count // 2:
+    level, count = 0, partition.bucket_count
+    while count % 2 == 0 and byte_count <= partition.block_bytes * count // 2:
         level, count = level + 1, count // 2
 
     def replace_buckets(batch: pyarrow.RecordBatch) -> pyarrow.RecordBatch:

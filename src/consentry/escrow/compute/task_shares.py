@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from consentry.ir.stages import Stage
+from consentry.ir.graph import Compute
 from consentry.workers.interface import Job
 from consentry.workers.messages import TaskShare
 
@@ -11,7 +11,7 @@ SHARE_COUNT_MAX = 64
 _DIVIDED_BYTES_FACTOR_MIN = 4  # Times the other inputs, which every share reads
 
 
-def list_parallel_shares(stage: Stage, job: Job) -> list[TaskShare]:
+def list_parallel_shares(stage: Compute, job: Job) -> list[TaskShare]:
     """Return a share for each of the job's threads if most rows can be divided, as a hot key's."""
     count = min(job.thread_count_max or 1, SHARE_COUNT_MAX)
     split_names = [item.name for item in stage.inputs if item.distribution == "split"]
@@ -26,7 +26,7 @@ def list_parallel_shares(stage: Stage, job: Job) -> list[TaskShare]:
     return [TaskShare(i, count) if split_names else TaskShare(0, 1, i, count) for i in range(count)]
 
 
-def list_divisions(stage: Stage) -> list[list[TaskShare]]:
+def list_divisions(stage: Compute) -> list[list[TaskShare]]:
     """Return the divisions to try, in order. The first is the whole task."""
     distributions = {item.distribution for item in stage.inputs}
     if stage.is_single:

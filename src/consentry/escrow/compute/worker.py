@@ -3,39 +3,43 @@
 import contextlib
 import io
 import mmap
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterator
 from itertools import chain
 from pathlib import Path
 
 import pyarrow
 
 from consentry.columnar.validation import validate_batch
-from consentry.escrow.compute.conditions import check_postconditions, run_group_checks, write_result
+from consentry.escrow.compute.conditions import (
+    check_postconditions,
+    run_group_check,
+    write_result,
+)
 from consentry.escrow.compute.field_metadata import remove_metadata
+from consentry.escrow.compute.inputs import add_inputs
 from consentry.escrow.compute.relations import create_table_source
-from consentry.escrow.compute.segment_filters import add_staged_sources
 from consentry.escrow.compute.session import Session, open_session
 from consentry.escrow.store.step_format import open_saved_step, write_saved_step
+from consentry.ir.graph import CheckGroups, CheckResult
 from consentry.ir.plan import (
     EAGER_REWRITES,
     JOIN_KEY_COUNT_MAX,
     MIN_GROUP_SIZE_PARAMETER,
     RESULT_QUERY,
     Query,
-    ReusedStep,
-    SqlTraits,
     Step,
 )
+from consentry.ir.stages import TASK_INDEX_PARAMETER
 from consentry.model.errors import RefusalReason, RefusedError
-from consentry.model.sql import deduplicate_names, quote_identifier
+from consentry.model.sql import deduplicate_names
 from consentry.model.thresholds import get_thresholds
 from consentry.streams.codec.segments import open_untrusted_stream
 from consentry.streams.codec.value_checks import check_values
 from consentry.streams.key_lists import create_join_keys, format_key_list_sql
-from consentry.wire.contract import MIN_RESULT_GROUP_SIZE_PARAMETER, Conditions
+from consentry.wire.contract import MIN_RESULT_GROUP_SIZE_PARAMETER
 from consentry.workers import database, sandbox
 from consentry.workers.checksums import ChecksumWriter, verify_segments
-from consentry.workers.interface import JOIN_KEY_BYTES_MAX, JoinKeys
+from consentry.workers.interface import JOIN_KEY_BYTES_MAX, JoinKeys, Partition
 from consentry.workers.messages import (
     ComputeRequest,
     ObjectFile,
@@ -43,13 +47,14 @@ from consentry.workers.messages import (
     Segment,
     SegmentFile,
     StepSummaries,
+    TaskShare,
 )
 
 _ROWS_PER_THREAD = 250_000
 _STEP_BYTES_PER_INPUT_ROW = 64
 _SAVED_STEP_BYTES_PER_ROW = 16
 _MEMORY_BYTES_PER_THREAD = 64 << 20
-_ALL_GROUPS = slice(None)
+_WHOLE_TASK = TaskShare()
 _KEY_SIZE_SQL = "SELECT count(*), coalesce(sum(strlen(key::VARCHAR)), 0) FROM keys"
 
 _thread_count_max: int
@@ -69,23 +74,23 @@ def compute_result(
 ) -> tuple[ObjectSummary, StepSummaries]:
     """Return the summaries of the result and of the saved steps."""
     query = _get_result_query(request)
-    with _open_job(request) as (session, steps):
+    with verify_inputs_afterwards(request), open_task(request) as (session, steps):
         sql = query.sql
-        if request.conditions.post:
+        if request.result_check.statements:
             names = deduplicate_names([column.name for column in query.columns])
             session.create_table("result", sql, names)
             session.drop_relations_except("result")
             (row_count,) = session.fetch_row("SELECT count(*) FROM result")
-            check_postconditions(session, request.conditions, row_count)
+            check_postconditions(session, request.result_check, row_count)
             sql = "FROM result"
         with session.export_query(sql, query.columns) as (schema, batches):
             fields = zip(schema, query.columns, strict=True)
             schema = pyarrow.schema([field.with_name(column.name) for field, column in fields])
-            return write_result(schema, batches, request.conditions, target), steps
+            return write_result(schema, batches, request.result_check, target), steps
 
 
 def collect_keys(request: ComputeRequest) -> JoinKeys | None:
-    with _open_job(request) as (session, _):
+    with verify_inputs_afterwards(request), open_task(request) as (session, _):
         session.create_table("keys", _get_result_query(request).sql)
         key_count, byte_count = session.fetch_row(_KEY_SIZE_SQL)
         if key_count > JOIN_KEY_COUNT_MAX or byte_count > JOIN_KEY_BYTES_MAX:
@@ -98,8 +103,8 @@ def export_queries(
 ) -> tuple[dict[str, Segment], StepSummaries]:
     """Write each query's output for a contract function, as an Arrow IPC stream."""
     writers = {name: ChecksumWriter(file) for name, file in files.items()}
-    with _open_job(request) as (session, steps):
-        for query in request.plan.queries:
+    with verify_inputs_afterwards(request), open_task(request) as (session, steps):
+        for query in request.task.queries:
             with (
                 session.export_query(query.sql, query.columns) as (schema, batches),
                 io.BufferedWriter(writers[query.name]) as sink,
@@ -111,7 +116,7 @@ def export_queries(
 
 
 def store_function_output(
-    file: io.FileIO, conditions: Conditions, memory_bytes: int, target: ObjectFile
+    file: io.FileIO, check: CheckResult, memory_bytes: int, target: ObjectFile
 ) -> ObjectSummary:
     """Validate what a function wrote, check the conditions on it, and encrypt it."""
     try:
@@ -128,13 +133,13 @@ def store_function_output(
         ) from None
     schema = pyarrow.schema(map(remove_metadata, reader.schema))
     with open_session({}, 1, memory_bytes) as session:
-        if conditions.post:
+        if check.statements:
             table = pyarrow.Table.from_batches(batches, reader.schema)
             table = pyarrow.Table.from_arrays(table.columns, schema=schema)
             table = table.rename_columns(deduplicate_names(schema.names))
             session.add_source("result", create_table_source(table))
-            check_postconditions(session, conditions, table.num_rows)
-        return write_result(schema, batches, conditions, target)
+            check_postconditions(session, check, table.num_rows)
+        return write_result(schema, batches, check, target)
 
 
 @contextlib.contextmanager
@@ -155,81 +160,56 @@ def verify_files(files: list[SegmentFile]) -> None:
 
 
 def _get_result_query(request: ComputeRequest) -> Query:
-    return next(query for query in request.plan.queries if query.name == RESULT_QUERY)
+    return next(query for query in request.task.queries if query.name == RESULT_QUERY)
 
 
 @contextlib.contextmanager
-def open_job_session(
-    request: ComputeRequest, traits: Iterable[SqlTraits], values: Mapping[str, object] = {}
-) -> Iterator[Session]:
-    """Yield an empty session for SQL with `traits`. `values` are bound besides the parameters."""
+def open_task(
+    request: ComputeRequest,
+    partition: Partition | None = None,
+    share: TaskShare = _WHOLE_TASK,
+    task_index: int = 0,
+) -> Iterator[tuple[Session, StepSummaries]]:
+    """Yield a session that has the inputs of the request's task, and has run its prelude."""
+    task, summaries = request.task, {}
     parameters = database.get_parameter_values(request.parameters) | {
         MIN_GROUP_SIZE_PARAMETER: request.conditions.min_group_size or 1,
         MIN_RESULT_GROUP_SIZE_PARAMETER: request.conditions.min_result_group_size,
-        **values,
+        TASK_INDEX_PARAMETER: task_index,
     }
     thread_count = _choose_thread_count(_estimate_row_count(request), request.memory_bytes)
     thread_count = min(thread_count, request.thread_count_max or thread_count)
-    if any(item.has_positional_join for item in traits):
+    if any(query.traits.has_positional_join for query in task.queries):
         thread_count = 1  # Several threads interleave the branches of a union on its left side
-    with open_session(parameters, thread_count, request.memory_bytes) as session:
-        yield session
+    # DuckDB hashes the table that a recursion joins, and cannot spill that. So the retry after an
+    # out-of-memory error hashes the working table instead, and scans the other in each iteration.
+    is_retry = task.is_single and request.thread_count_max == 1
+    has_recursion = any(query.traits.has_generated_recursion for query in task.queries)
+    with (
+        database.disable_optimizers("build_side_probe_side" if has_recursion and is_retry else ""),
+        database.disable_optimizers(EAGER_REWRITES if request.avoids_eager_rewrites else ""),
+        open_session(parameters, thread_count, request.memory_bytes) as session,
+    ):
+        session.copies_sources = any(query.has_join_cycle for query in task.queries)
+        add_inputs(session, request, partition, share)
+        for item in task.prelude:
+            if isinstance(item, CheckGroups):
+                run_group_check(session, item)
+            else:
+                summaries[item.name] = _save_step(session, request, item.step)
+        yield session, summaries
     # After a failure the node kills this worker and deletes the directory.
     for path in _spill_directory.iterdir():
         path.unlink()
 
 
-@contextlib.contextmanager
-def _open_job(request: ComputeRequest) -> Iterator[tuple[Session, StepSummaries]]:
-    """Yield a session with the plan's fragments, reused steps and steps, if its groups pass."""
-    # DuckDB hashes the table that a recursion joins, and cannot spill that. So the retry after an
-    # out-of-memory error hashes the working table instead, and scans the other in each iteration.
-    traits = [query.traits for query in request.plan.queries]
-    has_recursion = any(item.has_generated_recursion for item in traits)
-    optimizers = "build_side_probe_side" if has_recursion and request.thread_count_max == 1 else ""
-    with (
-        verify_inputs_afterwards(request),
-        database.disable_optimizers(optimizers),
-        database.disable_optimizers(EAGER_REWRITES if request.avoids_eager_rewrites else ""),
-        open_job_session(request, traits) as session,
-    ):
-        session.copies_sources = any(query.has_join_cycle for query in request.plan.queries)
-        for reused_step in request.plan.reused_steps:
-            add_reused_step(session, request, reused_step)
-        add_staged_sources(session, request)
-        run_group_checks(session, request.plan.queries, request.conditions)
-        yield session, save_steps(session, request, request.plan.steps, request.steps)
-
-
-def add_reused_step(
-    session: Session, request: ComputeRequest, step: ReusedStep, share: slice = _ALL_GROUPS
-) -> None:
-    source = open_saved_step(request.saved_steps[step.name], session.prefetcher, share)
-    session.add_source(f"{step.name}_saved", source)
-    session.add_view(
-        step.name,
-        f"WITH saved_step AS (FROM {quote_identifier(f'{step.name}_saved')}) "
-        f"SELECT * FROM (\n{step.sql}\n)",
-    )
-
-
-def save_steps(
-    session: Session,
-    request: ComputeRequest,
-    steps: Sequence[Step],
-    targets: Mapping[str, list[ObjectFile]],
-) -> StepSummaries:
-    """Write each of `steps` to its step files, and add it to `session`."""
-    summaries, expected_bytes = {}, _estimate_row_count(request) * _STEP_BYTES_PER_INPUT_ROW
-    for step in steps:
-        step_files = targets[step.name]
-        reader = session.open_reader(step.sql, step.columns, is_lossless=True)
-        summaries[step.name] = write_saved_step(
-            reader, step_files, session.executor, expected_bytes
-        )
-        session.add_source(
-            step.name, open_saved_step([step_files], session.prefetcher), step.columns
-        )
+def _save_step(session: Session, request: ComputeRequest, step: Step) -> list[ObjectSummary]:
+    """Write `step` to its step files, and add it to `session`."""
+    step_files = request.steps[step.name]
+    expected_bytes = _estimate_row_count(request) * _STEP_BYTES_PER_INPUT_ROW
+    reader = session.open_reader(step.sql, step.columns, is_lossless=True)
+    summaries = write_saved_step(reader, step_files, session.executor, expected_bytes)
+    session.add_source(step.name, open_saved_step([step_files], session.prefetcher), step.columns)
     return summaries
 
 

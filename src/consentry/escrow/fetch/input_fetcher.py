@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from functools import partial
 
 from consentry.consent.messages import InputRequest, ReleaseRequest
-from consentry.consent.permits.attempts import Attempts, MemberUnavailableError
+from consentry.consent.permits.attempts import MemberUnavailableError
 from consentry.consent.resources import Resources
 from consentry.escrow.attempts import Execution
 from consentry.escrow.fetch.encrypted_requests import encrypt_request, prefetch_request_keys
@@ -22,7 +22,7 @@ from consentry.ir.plan import Fragment, LocalJoin
 from consentry.model.encoding import encode
 from consentry.model.errors import DiskWriteError, SpoolWriteError, UnavailableError
 from consentry.model.identity import NodeId
-from consentry.runtime.tasks import gather_or_cancel, wait_for_first
+from consentry.runtime.tasks import gather_or_cancel
 from consentry.transport.hedging import rank_from_node
 from consentry.workers.interface import InputEstimate, SpooledInput, StagedInput, StagedStream
 
@@ -30,12 +30,6 @@ _LARGE_STREAM_BYTES_MIN = 16 << 20
 _ESTIMATE_DELAY_SECONDS = 0.05  # For the other owners' estimates, which show a large run
 _SHARE_COUNT_MAX = 16  # A smaller share of the limit would cost small runs a second round
 _UNANNOUNCED_BYTES_MAX = 64 << 20
-
-# Receives the expected Arrow size of each fragment over all owners, and the estimates of the rows
-# that are not staged yet. Returns the (owner, fragment name) pairs that it will pull itself.
-EstimateObserver = Callable[
-    [Mapping[str, int], Sequence[OwnerEstimate]], Awaitable[Collection[tuple[str, str]]]
-]
 
 
 async def pull_from_owner(
@@ -74,29 +68,6 @@ async def pull_from_owner(
     return stream
 
 
-class Stager:
-    def __init__(
-        self,
-        resources: Resources,
-        attempts: Attempts,
-        key_sender: KeySender,
-        large_bytes: int,
-    ) -> None:
-        """Inputs that may exceed `large_bytes` together wait until every owner has answered."""
-        self._resources = resources
-        self._attempts = attempts
-        self._key_sender = key_sender
-        self._large_bytes = large_bytes
-
-    async def run_staging(
-        self, execution: Execution, operation: Callable[["InputFetcher"], Awaitable[None]]
-    ) -> list[StagedInput]:
-        """Return what `operation` stages, by owner, or raise once an approver is unavailable."""
-        staging = InputFetcher(self._resources, self._key_sender, execution, self._large_bytes)
-        await wait_for_first([operation(staging), self._attempts.watch_approvers(execution.held)])
-        return staging.list_inputs()
-
-
 class InputFetcher:
     """Asks one node of each owner, which sends either the rows or estimates and part ranges."""
 
@@ -106,7 +77,10 @@ class InputFetcher:
         key_sender: KeySender,
         execution: Execution,
         large_bytes: int,
+        admit_inputs: Callable[[int], Awaitable[None]],
     ) -> None:
+        """Inputs that may exceed `large_bytes` wait for all owners, and for `admit_inputs`."""
+        self._admit_inputs = admit_inputs
         self.execution = execution
         self._resources = resources
         self._key_sender = key_sender
@@ -164,18 +138,20 @@ class InputFetcher:
     async def stage_moderate_inputs(self) -> bool:
         """Stage the pending inputs unless they are large together. Return whether none is left."""
         if sum(item.byte_count for item in self._pending) <= self._large_bytes:
-            await self.stage_large_inputs(None)
+            await self.stage_large_inputs()
         return not self._pending
 
-    async def stage_large_inputs(self, observer: EstimateObserver | None) -> None:
-        """Stage the pending inputs that `observer` does not take. Its error ends the staging."""
-        large, self._pending = sorted(self._pending, key=lambda item: item.owner), []
-        if not large:
+    def list_pending(self) -> list[OwnerEstimate]:
+        return sorted(self._pending, key=lambda item: item.owner)
+
+    async def stage_large_inputs(self, omitted: Collection[tuple[str, str]] = ()) -> None:
+        """Stage the pending inputs, but for the (owner, fragment name) pairs in `omitted`."""
+        if not self._pending:
             return
-        fragment_bytes = self._sum_fragment_bytes(large)
-        omitted = await observer(fragment_bytes, large) if observer else ()
-        large = [rest for item in large if (rest := item.omit_inputs(omitted)).inputs]
-        total_bytes = fragment_bytes.total()
+        total_bytes = self.sum_fragment_bytes().total()
+        large = [rest for item in self.list_pending() if (rest := item.omit_inputs(omitted)).inputs]
+        self._pending = []
+        await self._admit_inputs(total_bytes)
         await gather_or_cancel(
             self._pull_part_ranges(item, get_stream_count_max(item.byte_count, total_bytes))
             for item in large
@@ -208,12 +184,13 @@ class InputFetcher:
             await asyncio.sleep(_ESTIMATE_DELAY_SECONDS)
         return self._estimated_bytes > self._large_bytes // 2
 
-    def _sum_fragment_bytes(self, large: Sequence[OwnerEstimate]) -> Counter[str]:
+    def sum_fragment_bytes(self) -> Counter[str]:
+        """Return the Arrow size of each fragment's staged and pending rows."""
         fragment_bytes: Counter[str] = Counter()
         for parts in self._parts.values():
             for (name, _, _), part in parts.items():
                 fragment_bytes[name] += part.byte_count
-        for answer in large:
+        for answer in self._pending:
             for request, estimate in zip(answer.inputs, answer.estimates, strict=True):
                 fragment_bytes[request.fragment_name] += estimate.size_class
         return fragment_bytes

@@ -9,14 +9,11 @@ from consentry.consent.permits.releases import OpenRelease, ReleaseLog
 from consentry.consent.resources import Resources
 from consentry.escrow.attempts import Execution
 from consentry.escrow.fetch.key_check_log import log_key_checks
-from consentry.ir.plan import KeyFlow, LocalJoin, Plan
-from consentry.model.errors import RefusedError
+from consentry.ir.plan import KeyFlow, LocalJoin
 from consentry.model.identity import NodeId
 from consentry.protocol.releasing import JoinKeyContent
-from consentry.runtime.timings import enter_phase
-from consentry.wire.contract import Conditions
 from consentry.wire.records import ReleaseClosure, ReleaseRecord
-from consentry.workers.interface import Job, JoinKeys, StagedInput, StagedStream
+from consentry.workers.interface import JoinKeys, StagedStream
 
 
 @dataclass(frozen=True, slots=True)
@@ -24,33 +21,6 @@ class KeySet:
     flows: Sequence[KeyFlow]  # Of one target: one for each column behind the keys
     keys: JoinKeys
     is_first_hop: bool = False
-
-
-def list_key_flows(execution: Execution, plan: Plan) -> Sequence[KeyFlow]:
-    """Return none under a minimum group size, since a key is a value of a single row."""
-    return plan.key_flows if execution.conditions.allows_single_values else ()
-
-
-async def collect_keys(
-    execution: Execution, plan: Plan, inputs: Sequence[StagedInput], memory_bytes: int
-) -> JoinKeys | None:
-    """Return None if the keys are too many or their job fails. `inputs` cover its fragments."""
-    contract, names = execution.entry.contract, [fragment.name for fragment in plan.fragments]
-    job = Job(
-        plan=plan,
-        parameters=contract.parameters,
-        function=None,
-        conditions=Conditions(),
-        inputs=tuple(item for item in inputs if item.fragment_name in names),
-        saved_steps={},
-        memory_bytes=memory_bytes,
-    )
-    try:
-        return await execution.workspace.collect_keys(job)
-    except RefusedError:  # As for lack of memory. The run's own job does not depend on these keys.
-        return None
-    finally:
-        enter_phase("transfer")
 
 
 class KeySender:

@@ -10,8 +10,7 @@ from msgspec.structs import replace
 from consentry.consent.resources import Resources
 from consentry.escrow.attempts import Execution
 from consentry.escrow.messages import EXECUTION_TIMEOUT_SECONDS, ExecuteRun
-from consentry.escrow.stages.graph import TaskGraph
-from consentry.escrow.stages.layout import ExecutionLayout, list_final_inputs, list_saving_inputs
+from consentry.escrow.stages.layout import ExecutionLayout, list_saving_inputs
 from consentry.escrow.stages.messages import (
     DeleteOutputs,
     EndSession,
@@ -23,6 +22,7 @@ from consentry.escrow.stages.messages import (
     Task,
     TaskOutput,
 )
+from consentry.escrow.stages.scheduler import Scheduler
 from consentry.escrow.stages.session import Session
 from consentry.escrow.stages.sessions import Sessions
 from consentry.escrow.stages.shuffle_blocks import LostInputError
@@ -42,7 +42,7 @@ _IMPAIRED_RENEWAL_COUNT_MAX = 4
 _logger = logging.getLogger(__name__)
 
 
-async def compute_stages(
+async def run_tasks(
     resources: Resources,
     sessions: Sessions,
     execution: Execution,
@@ -50,15 +50,14 @@ async def compute_stages(
     layout: ExecutionLayout,
     staged_inputs: Sequence[StagedInput],
 ) -> tuple[list[StagedInput], dict[str, tuple[StepPiece, ...]]]:
-    """Return the final job's inputs, in the workspace of `execution`, and the saved pieces."""
+    """Run what the graph's result reads. Return its inputs, on this node, and the saved pieces."""
     node_indexes = {member: node.index for member, node in execution.held.approvers.items()}
     run = replace(request, snapshots=layout.snapshots, node_indexes=node_indexes, delegation=None)
     nodes = sorted(resources.transport.rank_nodes(resources.member), key=lambda node: node.index)
-    # If this node worked for an earlier local_session node, that session has its outputs.
-    has_lease = sessions.has_lease(layout)
 
     async def join_node(node: NodeId) -> JoinReply | None:
-        if node == local_session.location.node and not has_lease:
+        # If this node worked for an earlier coordinating node, that session has its outputs.
+        if node == local_session.location.node and not sessions.has_lease(layout):
             return JoinReply(local_session.location, ())
         if resources.transport.is_suspected(node) and resources.transport.are_unreachable([node]):
             return None
@@ -70,12 +69,14 @@ async def compute_stages(
             return None
 
     async with sessions.open_session(execution, layout, staged_inputs) as local_session:
-        replies = [reply for reply in await gather_or_cancel(map(join_node, nodes)) if reply]
+        replies = [JoinReply(local_session.location, ())]
+        if layout.bucket_count > 1:
+            replies = [reply for reply in await gather_or_cancel(map(join_node, nodes)) if reply]
         coordinator = _Coordinator(resources, layout, local_session, replies)
         outputs = await wait_for_first(
             [coordinator.collect_final_outputs(), sessions.watch_approvers(execution)]
         )
-        items = list_final_inputs(layout.plan)
+        items = layout.graph.result.inputs
         inputs = await local_session.collect_inputs(items, outputs[: len(items)], (), [])
         return inputs, _collect_step_pieces(layout, outputs[len(items) :])
 
@@ -84,7 +85,7 @@ def _collect_step_pieces(
     layout: ExecutionLayout, outputs: Sequence[Sequence[TaskOutput]]
 ) -> dict[str, tuple[StepPiece, ...]]:
     """Return the pieces by `Step.name`, once `outputs` are proved to have each row once."""
-    expected = [layout.list_producer_buckets(item, ()) for item in list_saving_inputs(layout.plan)]
+    expected = [layout.list_producer_buckets(item, ()) for item in list_saving_inputs(layout.graph)]
     verify_inputs(layout.compute_id(), zip(outputs, expected, strict=True))
     return {
         name: tuple(piece for output in items for piece in output.step_pieces[name])
@@ -105,10 +106,10 @@ class _Coordinator:
         self._layout = layout
         self._local_session = local_session
         self._replies = replies
-        self._graph = TaskGraph(
+        self._scheduler = Scheduler(
             layout, local_session.location, [reply.location for reply in replies]
         )
-        self._final_names = {item.source_name for item in list_final_inputs(layout.plan)}
+        self._final_names = {item.source_name for item in layout.graph.result.inputs}
         self._calls: dict[asyncio.Task[TaskOutput], tuple[Location, Task]] = {}
         self._watches: dict[Location, asyncio.Task[None]] = {}
 
@@ -116,7 +117,7 @@ class _Coordinator:
         may_resume = False
         try:
             self._adopt_sessions()
-            while (outputs := self._graph.get_final_inputs()) is None:
+            while (outputs := self._scheduler.get_final_inputs()) is None:
                 self._start_tasks()
                 running = [*self._calls, *self._watches.values()]
                 await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
@@ -138,16 +139,16 @@ class _Coordinator:
                 self._watches[location] = tasks.start(self._renew_session(location))
             for output in reply.outputs:
                 if output.name not in self._final_names:
-                    self._graph.add_output(output)
+                    self._scheduler.add_output(output)
                 else:
                     task = Task(output.name, output.buckets)
-                    self._graph.start_task(task)
+                    self._scheduler.start_task(task)
                     self._calls[tasks.start(self._local_session.store.copy_output(output))] = (
                         location,
                         task,
                     )
             for task in reply.tasks:
-                self._graph.start_task(task)
+                self._scheduler.start_task(task)
                 self._calls[tasks.start(self._run_task(location, task))] = location, task
 
     async def _renew_session(self, location: Location) -> None:
@@ -161,11 +162,11 @@ class _Coordinator:
         raise UnavailableError(f"{location.node} reports that it is impaired")
 
     def _start_tasks(self) -> None:
-        for location, task in self._graph.start_tasks():
+        for location, task in self._scheduler.start_tasks():
             call = self._resources.tasks.start(self._run_task(location, task))
             self._calls[call] = location, task
         spent: defaultdict[Location, list[str]] = defaultdict(list)
-        for output in self._graph.take_spent_outputs():
+        for output in self._scheduler.take_spent_outputs():
             spent[output.location].append(output.output_id)
         for output_id in spent.pop(self._local_session.location, ()):
             self._local_session.store.delete_output(output_id)
@@ -202,7 +203,7 @@ class _Coordinator:
                 if location == self._local_session.location:
                     raise
                 failures[location] = error
-            self._graph.end_task(task, output)
+            self._scheduler.end_task(task, output)
         failures |= {key: watch.exception() for key, watch in self._watches.items() if watch.done()}
         for failed_location, cause in failures.items():
             if failed_location in self._watches:
@@ -215,5 +216,5 @@ class _Coordinator:
         self._resources.send_hint(location.node, EndSession(location.session_id))
         for call in [call for call, item in self._calls.items() if item[0] == location]:
             call.cancel()
-            self._graph.end_task(self._calls.pop(call)[1], None)
-        self._graph.remove_worker(location)
+            self._scheduler.end_task(self._calls.pop(call)[1], None)
+        self._scheduler.remove_worker(location)

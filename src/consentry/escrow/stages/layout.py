@@ -1,8 +1,8 @@
-"""Decides whether a run has stages, into how many buckets its rows go, and who sends them."""
+"""Chooses the partition count of a graph from its input sizes, and who sends each bucket."""
 
 import math
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 
 from msgspec import Struct
@@ -19,16 +19,18 @@ from consentry.escrow.fetch.part_ranges import (
 )
 from consentry.escrow.store.objects import SavedStep
 from consentry.escrow.store.saved_steps import Reuse
-from consentry.ir.plan import Fragment
-from consentry.ir.scans import Distinct
-from consentry.ir.stages import FragmentLayout, Stage, StageInput, StagePlan, StageRequest
+from consentry.ir.graph import Compute, Exchange, Fetch, Load, TaskGraph, TaskInput
+from consentry.ir.scans import Distinct, ScanSpec
+from consentry.ir.stages import FragmentLayout, StageRequest
 from consentry.model.encoding import compute_digest
 from consentry.model.errors import InvalidContractError
+from consentry.model.identity import Roster
 from consentry.model.thresholds import get_thresholds
+from consentry.planner.task_graph import add_stages
+from consentry.protocol.constraints import Constraints
+from consentry.protocol.graphs import verify_graph
 from consentry.wire.consent import Snapshots
-from consentry.wire.contract import Conditions
 from consentry.wire.saved_steps import StepPiece
-from consentry.workers.interface import Relation
 
 # The one "bucket" of the task that divides the rows which the coordinating node has staged
 STAGED_ROWS = -1
@@ -63,15 +65,17 @@ class ExecutionLayout(Struct, frozen=True):
     contract_id: str
     run_id: str
     snapshots: Snapshots
-    fragments: tuple[Fragment, ...]
-    plan: StagePlan
-    conditions: Conditions
-    bucket_count: int
+    graph: TaskGraph
+    constraints: Constraints
     bucket_bytes: int  # The target size of a bucket
     byte_count: int  # Estimated, of all fragments
     sources: tuple[Source, ...]  # The coordinating node stages all other rows
     saved_steps: dict[str, SavedStep] = {}  # By `ReusedStep.name`
     piece_buckets: dict[str, int] = {}  # The bucket of each of their pieces, by its id
+
+    @property
+    def bucket_count(self) -> int:
+        return self.graph.partition_count
 
     def compute_id(self) -> str:
         return compute_digest(self)
@@ -80,24 +84,11 @@ class ExecutionLayout(Struct, frozen=True):
         """Return the (owner, fragment name) pairs that the tasks pull themselves."""
         return {(item.owner, item.fragment_name) for item in self.sources}
 
-    def find_stage(self, name: str) -> Stage | None:
-        return next((stage for stage in self.plan.stages if stage.name == name), None)
+    def find_stage(self, name: str) -> Compute | None:
+        task = self.graph.get_task(name)
+        return task if isinstance(task, Compute) else None
 
-    def get_fragment(self, name: str) -> Fragment:
-        return next(fragment for fragment in self.fragments if fragment.name == name)
-
-    def get_layout(self, name: str) -> FragmentLayout:
-        return next(layout for layout in self.plan.layouts if layout.fragment_name == name)
-
-    def get_relation(self, item: StageInput) -> Relation:
-        if (stage := self.find_stage(item.source_name)) is not None:
-            return Relation(item.name, stage.columns)
-        for reused in self.plan.reused_relations:
-            if reused.step.name == item.source_name:
-                return Relation(item.name, reused.columns)
-        return Relation.from_fragment(self.get_fragment(item.source_name), item.name)
-
-    def list_step_pieces(self, item: StageInput, buckets: Sequence[int]) -> list[StepPiece]:
+    def list_step_pieces(self, item: TaskInput, buckets: Sequence[int]) -> list[StepPiece]:
         """Return the pieces that a task of `buckets` reads, if `item` is a reused step."""
         step = self.saved_steps.get(item.source_name)
         return [
@@ -107,21 +98,24 @@ class ExecutionLayout(Struct, frozen=True):
         ]
 
     def list_task_buckets(self, name: str) -> Sequence[int]:
-        """Return the buckets that the tasks of a stage or fragment consume together."""
-        if (stage := self.find_stage(name)) is not None:
-            return range(1 if stage.is_single else self.bucket_count)
-        if name in self.saved_steps:  # No task produces it
-            return ()
-        has_sources = any(source.fragment_name == name for source in self.sources)
-        return range(STAGED_ROWS, self.bucket_count if has_sources else 0)
+        """Return the buckets that the evaluations of the graph's task `name` consume together."""
+        match task := self.graph.get_task(name):
+            case Compute() if not task.is_single:
+                return range(self.bucket_count)
+            case Exchange():
+                has_sources = any(item.fragment_name == task.source_name for item in self.sources)
+                return range(STAGED_ROWS, self.bucket_count if has_sources else 0)
+            case Load():  # Each reader evaluates it
+                return ()
+        return range(1)
 
-    def is_exchanged(self, item: StageInput) -> bool:
+    def is_exchanged(self, item: TaskInput) -> bool:
         """Return whether every task of `item`'s source can output rows of any bucket."""
         stage = self.find_stage(item.source_name)
         is_hashed = stage is not None and stage.hash_sql is not None
         return is_hashed or item.distribution == "broadcast"
 
-    def list_producer_buckets(self, item: StageInput, buckets: Sequence[int]) -> Sequence[int]:
+    def list_producer_buckets(self, item: TaskInput, buckets: Sequence[int]) -> Sequence[int]:
         """Return the task buckets of `item`'s source whose outputs can have rows of `buckets`."""
         candidates = self.list_task_buckets(item.source_name)
         if self.is_exchanged(item) or not candidates:
@@ -133,13 +127,13 @@ class ExecutionLayout(Struct, frozen=True):
         """The size up to which one task takes several buckets. A larger one leaves threads idle."""
         return min(self.bucket_bytes // 2, _GROUP_BYTES_MAX)
 
-    def is_local(self, stage: Stage) -> bool:
+    def is_local(self, stage: Compute) -> bool:
         """Return whether the output stays in its task's bucket, so that a task has only one."""
-        return stage.hash_sql is None and is_read_by_bucket(self.plan, stage.name)
+        return stage.hash_sql is None and is_read_by_bucket(self.graph, stage.name)
 
-    def get_block_bytes(self, stage: Stage, buckets: Sequence[int]) -> int:
-        """Return `StageTask.block_bytes`, at which a consumer's task can take a piece's buckets."""
-        for consumer in self.plan.stages:
+    def get_block_bytes(self, stage: Compute, buckets: Sequence[int]) -> int:
+        """Return `Partition.block_bytes`, at which a consumer's task can take a piece's buckets."""
+        for consumer in self.graph.stages:
             names = [i.source_name for i in consumer.inputs if i.distribution != "broadcast"]
             has_groups = not self.is_local(consumer) and all(map(self.find_stage, names))
             if stage.name in names and not has_groups:
@@ -147,26 +141,18 @@ class ExecutionLayout(Struct, frozen=True):
         return self.group_bytes // 2 * len(buckets) // len(self.list_task_buckets(stage.name))
 
     def is_deterministic(self, name: str) -> bool:
-        if (stage := self.find_stage(name)) is not None:
-            return stage.is_deterministic
-        # Another scan may group the table's parts differently.
-        fragment = self.get_fragment(name)
-        is_reduced = fragment.apply_reduction().spec.is_grouped
-        return not (is_reduced or name in self.plan.numbered_fragments)
+        task = self.graph.get_task(name)
+        assert isinstance(task, Fetch | Exchange | Compute)
+        return task.is_deterministic
 
 
-def list_final_inputs(plan: StagePlan) -> list[StageInput]:
-    names = [*(fragment.name for fragment in plan.final.fragments), *plan.final_inputs]
-    return [StageInput(name, name, "broadcast") for name in names]
-
-
-def list_saving_inputs(plan: StagePlan) -> list[StageInput]:
+def list_saving_inputs(graph: TaskGraph) -> list[TaskInput]:
     """Return an input for each stage that saves steps, whose tasks must all have an output."""
-    return [StageInput(item.name, item.name, "broadcast") for item in plan.stages if item.steps]
+    return [TaskInput(stage.name, stage.name) for stage in graph.stages if stage.steps]
 
 
-def is_read_by_bucket(plan: StagePlan, name: str) -> bool:
-    inputs = (item for stage in plan.stages for item in stage.inputs)
+def is_read_by_bucket(graph: TaskGraph, name: str) -> bool:
+    inputs = (item for stage in graph.stages for item in stage.inputs)
     return any(item.source_name == name and item.distribution != "broadcast" for item in inputs)
 
 
@@ -187,82 +173,98 @@ def choose_bucket_count(
 async def create_layout(
     resources: Resources,
     execution: Execution,
+    graph: TaskGraph,
     fragment_bytes: Mapping[str, int],
     estimates: Sequence[OwnerEstimate],
-    limit_bytes: int,
     admission: Admission,
-    reuse: Reuse | None = None,
-) -> ExecutionLayout | None:
-    """Return None if the run is one job. `estimates` are of the rows that are not staged yet."""
+    reuse: Reuse | None,
+) -> ExecutionLayout:
+    """Add stages to `graph` if it is large. `estimates` are of the rows that have not arrived."""
+    limit_bytes, constraints = admission.partition_bytes, execution.constraints
+    if not estimates:
+        # These rows have crossed this node's link already, so only its memory merits stages.
+        memory_share = get_thresholds().fetched_input_memory_share_max
+        limit_bytes = math.ceil(admission.large_bytes * memory_share)
     step_bytes = sum(step.blob.byte_count for step in reuse.sources) if reuse else 0
     is_spread = reuse is not None and reuse.holder is None
     is_spread &= step_bytes * _SPREAD_STEPS_PER_LIMIT > admission.partition_bytes
-    byte_count = sum(fragment_bytes.values()) + step_bytes
-    if byte_count <= limit_bytes and not is_spread:
-        return None
-    roster, fragments = resources.environment.roster, (reuse or execution.plan).plan.fragments
-    memory_bytes = admission.large_bytes
+    byte_count, memory_bytes = sum(fragment_bytes.values()) + step_bytes, admission.large_bytes
     bucket_bytes = min(
         limit_bytes // _BUCKETS_PER_LIMIT, memory_bytes // _BUCKETS_PER_MEMORY, _BUCKET_BYTES_MAX
     )
+    roster = resources.environment.roster
     node_count = len(roster.get_member(resources.member).nodes)
-    bucket_count = choose_bucket_count(byte_count, node_count, admission.slot_count, bucket_bytes)
-    factor = max(_PLANNED_LIMIT_BYTES_MIN / limit_bytes, 1)
-    size_classes = tuple(
-        (item.name, 1 << round(math.log2(max(factor * fragment_bytes.get(item.name, 0), 1))))
-        for item in fragments
+    if (byte_count > limit_bytes or is_spread) and constraints.allows_pass("stages"):
+        count = choose_bucket_count(byte_count, node_count, admission.slot_count, bucket_bytes)
+        request = _create_stage_request(execution, fragment_bytes, limit_bytes, count, reuse)
+        with suppress(InvalidContractError):  # Only the stages exceed the planner's limits.
+            if (plan := await resources.engine.create_stage_plan(request)) is not None:
+                graph = add_stages(graph, plan, count, constraints)
+                verify_graph(graph, execution.entry.contract.flows, constraints)
+    return ExecutionLayout(
+        execution.entry.contract_id,
+        execution.held.attempt.run_id,
+        execution.snapshots,
+        graph,
+        constraints,
+        bucket_bytes,
+        byte_count,
+        tuple(_iter_sources(roster, graph, estimates, byte_count, bucket_bytes)),
+        reuse.saved_steps if reuse else {},
+        _assign_pieces(reuse.sources if reuse else (), node_count, graph.partition_count),
     )
-    measures_groups = not execution.conditions.allows_single_values
-    computation = execution.entry.contract.computation
+
+
+def _create_stage_request(
+    execution: Execution,
+    fragment_bytes: Mapping[str, int],
+    limit_bytes: int,
+    bucket_count: int,
+    reuse: Reuse | None,
+) -> StageRequest:
+    contract, factor = execution.entry.contract, max(_PLANNED_LIMIT_BYTES_MIN / limit_bytes, 1)
+    sizes = tuple(
+        (item.name, 1 << round(math.log2(max(factor * fragment_bytes.get(item.name, 0), 1))))
+        for item in (reuse or execution.plan).plan.fragments
+    )
     integers = tuple(
         (item.name.lower(), int(item.value))
-        for item in execution.entry.contract.parameters
+        for item in contract.parameters
         if item.type in ("INTEGER", "BIGINT") and item.value in _SMALL_INTEGERS
     )
-    request = StageRequest(computation, size_classes, bucket_count, measures_groups, integers)
-    if reuse is not None:
-        request = replace(request, reuse=reuse.request, step_sizes=reuse.step_sizes)
-    plan = None
-    with suppress(InvalidContractError):  # The plan for one job is within the planner's limits.
-        plan = await resources.engine.create_stage_plan(request)
-    if plan is None:
-        return None
-    get_fragment = execution.plan.plan.get_fragment
-    run_id, sources = execution.held.attempt.run_id, []
+    checks_groups = execution.constraints.checks_groups
+    request = StageRequest(contract.computation, sizes, bucket_count, checks_groups, integers)
+    return replace(request, reuse=reuse.request, step_sizes=reuse.step_sizes) if reuse else request
+
+
+def _iter_sources(
+    roster: Roster,
+    graph: TaskGraph,
+    estimates: Sequence[OwnerEstimate],
+    byte_count: int,
+    bucket_bytes: int,
+) -> Iterator[Source]:
+    """Yield the part ranges that their owners hash, and that each node pulls by bucket."""
+    result_names = [item.source_name for item in graph.result.inputs]  # One node needs all rows
+    fragments = {
+        task.source_name: graph.get_fragment(task.name)
+        for task in graph.list_tasks(Exchange)
+        if task.name not in result_names
+        and can_combine_scans(task.layout, graph.get_fragment(task.name).spec)
+    }
     for answer in estimates:
         replica_count = len(roster.get_member(answer.owner).nodes)
         for item, estimate in zip(answer.inputs, answer.estimates, strict=True):
             name, size = item.fragment_name, estimate.size_class
             is_small = size * _SOURCES_PER_BUCKET_MAX < bucket_bytes
-            if (
-                item.keys
-                or item.is_matched
-                or is_small
-                or not _is_distributed(plan, get_fragment(name))
-            ):
+            if item.keys or item.is_matched or is_small or name not in fragments:
                 continue
             # Other columns go to other replicas, and the same ones to those that have them cached.
-            node_index = int(compute_digest((answer.owner, get_fragment(name).columns))[:8], 16)
+            node_index = int(compute_digest((answer.owner, fragments[name].columns))[:8], 16)
             part_ranges = list_part_ranges(estimate, get_stream_count_max(size, byte_count))
             for part_range in part_ranges:
                 node_index = (node_index + 1) % replica_count
-                sources.append(
-                    Source(name, answer.owner, part_range, size // len(part_ranges), node_index)
-                )
-    return ExecutionLayout(
-        execution.entry.contract_id,
-        run_id,
-        execution.snapshots,
-        fragments,
-        plan,
-        execution.conditions,
-        bucket_count,
-        bucket_bytes,
-        byte_count,
-        tuple(sources),
-        reuse.saved_steps if reuse else {},
-        _assign_pieces(reuse.sources if reuse else (), node_count, bucket_count),
-    )
+                yield Source(name, answer.owner, part_range, size // len(part_ranges), node_index)
 
 
 def _assign_pieces(
@@ -277,21 +279,13 @@ def _assign_pieces(
     return buckets
 
 
-def _is_distributed(plan: StagePlan, fragment: Fragment) -> bool:
-    # The coordinating node needs all rows of a fragment that the final job reads.
-    is_final = any(item.name == fragment.name for item in plan.final.fragments)
-    is_bucketed = is_read_by_bucket(plan, fragment.name)
-    return is_bucketed and not is_final and can_combine_scans(plan, fragment)
-
-
-def can_combine_scans(plan: StagePlan, fragment: Fragment) -> bool:
+def can_combine_scans(layout: FragmentLayout, spec: ScanSpec) -> bool:
     """Return whether the buckets of a part range may come from different scans of it.
 
     Two scans may group the parts differently. They then keep other rows under a LIMIT, and
     represent a group by other combinations of its minimums, which a hash of all columns reads.
     """
-    layout = next(item for item in plan.layouts if item.fragment_name == fragment.name)
     hashes_all_columns = layout.spreads_nulls or not layout.key_indexes
-    if isinstance(fragment.reduction, Distinct):
-        return not hashes_all_columns or len(fragment.reduction.minimum_columns) <= 1
-    return fragment.reduction is None
+    if isinstance(spec.reduction, Distinct):
+        return not hashes_all_columns or len(spec.reduction.minimum_columns) <= 1
+    return spec.reduction is None

@@ -10,6 +10,7 @@ from consentry.escrow.fetch.encrypted_requests import encrypt_request
 from consentry.escrow.fetch.input_fetcher import pull_from_owner
 from consentry.escrow.stages.layout import ExecutionLayout, Source
 from consentry.escrow.stages.messages import Task
+from consentry.ir.graph import Exchange
 from consentry.model.encoding import encode
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
@@ -30,6 +31,7 @@ class BucketLoader:
         self._execution = execution
         self._layout = layout
         self._tasks = tasks
+        self._layouts = {t.source_name: t.layout for t in layout.graph.list_tasks(Exchange)}
         self._permit_set = encode(execution.held.permit_set)
         # By source and bucket. None once a task has taken the bucket.
         self._pulls: dict[tuple[Source, int], asyncio.Task[dict[int, SpooledInput]] | None] = {}
@@ -38,7 +40,8 @@ class BucketLoader:
 
     async def load_bucket(self, task: Task) -> list[tuple[str, SpooledInput]]:
         """Return one verified part, with its owner, for each source of the task's fragment."""
-        sources = [item for item in self._layout.sources if item.fragment_name == task.name]
+        name = self._layout.graph.get_fragment(task.name).name
+        sources = [item for item in self._layout.sources if item.fragment_name == name]
         (bucket,) = task.buckets
         # Each node starts with other sources, so that all owners start to scan at once.
         start = self._resources.environment.random.randrange(len(sources))
@@ -63,12 +66,12 @@ class BucketLoader:
         self, source: Source, buckets: tuple[int, ...]
     ) -> dict[int, SpooledInput]:
         layout, transport = self._layout, self._resources.transport
-        fragment_layout = layout.get_layout(source.fragment_name)
+        fragment_layout = self._layouts[source.fragment_name]
         request = ReleaseRequest(
             self._permit_set,
             (InputRequest(source.fragment_name, source.part_range),),
             buckets=BucketRequest(
-                fragment_layout, layout.bucket_count, buckets, layout.plan.engine_version
+                fragment_layout, layout.bucket_count, buckets, layout.graph.engine_version
             ),
         )
         # In the same order on every node, so that one other replica scans for a failed one.

@@ -4,22 +4,25 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Hashable, Mapping, Sequence
 
+from msgspec.structs import replace
+
 from consentry.consent.resources import Resources
 from consentry.escrow.admission import Admission, format_requester
 from consentry.escrow.attempts import Execution
-from consentry.escrow.stages.graph import format_task_key
 from consentry.escrow.stages.layout import (
     STAGED_ROWS,
     ExecutionLayout,
-    is_read_by_bucket,
 )
 from consentry.escrow.stages.loading import BucketLoader
 from consentry.escrow.stages.messages import Location, Task, TaskOutput
+from consentry.escrow.stages.scheduler import format_task_key
 from consentry.escrow.stages.shuffle_blocks import ShuffleBlockParts, ShuffleBlockStore
 from consentry.escrow.store.objects import check_retention
 from consentry.escrow.store.step_access import StepAccess
-from consentry.ir.plan import Plan
-from consentry.ir.stages import Stage, StageInput, format_fragment_hash, list_block_buckets
+from consentry.escrow.task_jobs import create_job
+from consentry.ir.graph import Compute, Exchange, Fetch, TaskInput
+from consentry.ir.plan import Query
+from consentry.ir.stages import format_fragment_hash, list_block_buckets
 from consentry.model.errors import UnavailableError
 from consentry.model.sql import quote_identifier
 from consentry.protocol.merging import verify_inputs
@@ -29,11 +32,9 @@ from consentry.runtime.tasks import TaskSet, gather_or_cancel
 from consentry.runtime.timings import Stopwatch
 from consentry.wire.saved_steps import StepPiece
 from consentry.workers.interface import (
-    Job,
-    Relation,
+    Partition,
     SpooledInput,
     StagedInput,
-    StageTask,
     StepInput,
     TaskResult,
     count_input_bytes,
@@ -98,7 +99,7 @@ class Session:
 
     async def collect_inputs(
         self,
-        items: Sequence[StageInput],
+        items: Sequence[TaskInput],
         outputs: Sequence[Sequence[TaskOutput]],
         buckets: Sequence[int],
         copies: list[SpooledInput],
@@ -138,6 +139,9 @@ class Session:
                     parts, step_pieces = await self._compute_stage(stage, task)
                 finally:
                     del self.running_tasks[key]
+            elif isinstance(self._layout.graph.get_task(task.name), Fetch):
+                inputs = self._group_fetched_rows(task.name).items()
+                parts = {(0, owner): [item.part for item in items] for owner, items in inputs}
             elif task.buckets == (STAGED_ROWS,):
                 parts = await self._divide_staged_rows(task.name)
             else:
@@ -166,19 +170,8 @@ class Session:
             parts[task.buckets[0], owner].append(part)
         return parts
 
-    async def _create_hash_task(self, name: str) -> StageTask:
-        """Return a task that hashes the rows of a fragment as its owners would."""
-        computation = self._execution.entry.contract.computation
-        all_keys = await self._resources.engine.find_hash_keys(computation)
-        keys = next(item for item in all_keys if item.fragment_name == name)
-        hash_sql = format_fragment_hash(keys, self._layout.get_layout(name))
-        spec = self._layout.get_fragment(name).spec
-        inputs = (StageInput(name, name, "split"),)
-        stage = Stage(name, inputs, f"FROM {quote_identifier(name)}", spec.columns, hash_sql)
-        return StageTask(stage, 0, self._layout.bucket_count, self._layout.plan.engine_version)
-
     async def _compute_stage(
-        self, stage: Stage, task: Task
+        self, stage: Compute, task: Task
     ) -> tuple[ShuffleBlockParts, dict[str, tuple[StepPiece, ...]]]:
         copies: list[SpooledInput] = []
         saved = {
@@ -190,43 +183,50 @@ class Session:
             async with self._fetch_slots:
                 inputs = await self.collect_inputs(stage.inputs, task.inputs, task.buckets, copies)
                 inputs += await self._access.stage_copies(saved)
-            relations = tuple(map(self._layout.get_relation, stage.inputs))
-            result = await self._run_stage(
-                self._describe_task(stage, task), relations, inputs, saved
-            )
+            result = await self._run_stage(stage, self._describe_task(stage, task), inputs, saved)
         finally:
             self._execution.workspace.delete_parts(copies)
         return {(bucket, ""): [part] for bucket, part in result.parts.items()}, result.steps
 
-    def _describe_task(self, stage: Stage, task: Task) -> StageTask:
+    def _describe_task(self, stage: Compute, task: Task) -> Partition:
         layout, input_buckets = self._layout, {}
         for item, outputs in zip(stage.inputs, task.inputs, strict=True):
             indexes = {block.bucket for output in outputs for block in output.blocks}
             buckets = {b for i in indexes for b in list_block_buckets(i, layout.bucket_count)}
             if item.distribution == "hash" and not buckets.issubset(task.buckets):
                 input_buckets[item.name] = task.buckets
-        return StageTask(
-            stage,
+        return Partition(
             task.buckets[0],
             layout.bucket_count,
-            layout.plan.engine_version,
+            layout.graph.engine_version,
             input_buckets,
             layout.get_block_bytes(stage, task.buckets),
             layout.is_local(stage) and not stage.is_single,
         )
 
-    async def _divide_staged_rows(self, name: str) -> ShuffleBlockParts:
-        """Hash the rows as their owners would have, so that they need not be released again."""
+    def _group_fetched_rows(self, name: str) -> dict[str, list[StagedInput]]:
         by_owner = defaultdict(list)
         for item in self._staged_inputs:
             if item.fragment_name == name and item.part.byte_count:
                 by_owner[item.owner].append(item)
-        if not is_read_by_bucket(self._layout.plan, name):
-            return {(0, owner): [item.part for item in items] for owner, items in by_owner.items()}
-        task = await self._create_hash_task(name)
-        relations = (Relation(name, task.stage.columns),)
+        return by_owner
+
+    async def _divide_staged_rows(self, exchange_name: str) -> ShuffleBlockParts:
+        """Hash the rows as their owners would have, so that they need not be released again."""
+        graph = self._layout.graph
+        exchange = graph.get_task(exchange_name)
+        assert isinstance(exchange, Exchange)
+        name, by_owner = exchange.source_name, self._group_fetched_rows(exchange.source_name)
+        all_keys = await self._resources.engine.find_hash_keys(
+            self._execution.entry.contract.computation
+        )
+        keys = next(item for item in all_keys if item.fragment_name == name)
+        query = Query(name, f"FROM {quote_identifier(name)}", graph.get_fragment(name).columns)
+        hash_sql = format_fragment_hash(keys, exchange.layout)
+        stage = Compute(exchange_name, (TaskInput(name, name, "split"),), (query,), hash_sql)
+        partition = Partition(0, graph.partition_count, graph.engine_version)
         outputs = await gather_or_cancel(
-            self._run_stage(task, relations, items) for items in by_owner.values()
+            self._run_stage(stage, partition, items) for items in by_owner.values()
         )
         return {
             (bucket, owner): [part]
@@ -236,28 +236,21 @@ class Session:
 
     async def _run_stage(
         self,
-        task: StageTask,
-        relations: tuple[Relation, ...],
+        stage: Compute,
+        partition: Partition,
         inputs: Sequence[StagedInput],
         saved_steps: Mapping[str, StepInput] = {},
     ) -> TaskResult:
         layout, input_bytes = self._layout, count_input_bytes(inputs, saved_steps)
-        reused_steps = layout.plan.list_reused_steps(task.stage)
         with self._admission.create_reservation(self.priority) as reservation:
             memory_bytes, thread_count = await reservation.reserve_slots(input_bytes)
             check_retention(layout.saved_steps.values(), self._resources.environment.get_time())
-            job = Job(
-                plan=Plan((), (), (), (), tuple(s for s in reused_steps if s.name in saved_steps)),
-                parameters=self._execution.entry.contract.parameters,
-                function=None,
-                conditions=layout.conditions,  # Only bound
-                inputs=tuple(inputs),
+            job = replace(
+                create_job(self._execution, layout.graph, stage, inputs, memory_bytes),
+                conditions=layout.constraints.conditions,
                 saved_steps=dict(saved_steps),
-                memory_bytes=memory_bytes,
-                requester=self.priority.requester,
-                relations=relations,
                 run_bytes=layout.byte_count,
-                step_target=self._access.create_target() if task.stage.steps else None,
-                thread_count_max=None if task.stage.is_single else thread_count,
+                step_target=self._access.create_target() if stage.steps else None,
+                thread_count_max=None if stage.is_single else thread_count,
             )
-            return await self._execution.workspace.compute_task(job, task)
+            return await self._execution.workspace.compute_task(job, partition)

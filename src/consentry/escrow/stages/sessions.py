@@ -31,6 +31,7 @@ from consentry.escrow.store.step_access import StepAccess
 from consentry.escrow.store.step_pieces import StepPieces
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
+from consentry.protocol.graphs import verify_graph
 from consentry.protocol.merging import check_exchange
 from consentry.protocol.releasing import are_origins_permitted
 from consentry.runtime.tasks import wait_for_first
@@ -138,10 +139,14 @@ class Sessions:
         origins = list_origins(request.layout.saved_steps.values())
 
         async def hold_session(execution: Execution) -> None:
-            if execution.conditions.min_group_size != request.layout.conditions.min_group_size:
+            if (
+                execution.conditions.min_group_size
+                != request.layout.constraints.conditions.min_group_size
+            ):
                 raise UnavailableError("a policy has changed min_group_size during the run")
             if not are_origins_permitted(origins, execution.held.permits):
                 raise StepUnavailableError("an approver has withdrawn an origin during the run")
+            verify_graph(request.layout.graph, entry.contract.flows, request.layout.constraints)
             async with self.open_session(execution, request.layout, (), lease.location):
                 lease.is_open.set()
                 await wait_for_first([_wait_for_expiry(lease), self.watch_approvers(execution)])

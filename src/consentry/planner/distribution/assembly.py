@@ -17,7 +17,8 @@ from consentry.ir.expressions import (
     get_column_indexes,
     has_exact_equality,
 )
-from consentry.ir.plan import STAGED_ROW_ID, Column, Step
+from consentry.ir.graph import Compute, Distribution, Save, TaskInput
+from consentry.ir.plan import STAGED_ROW_ID, Column, Query, Step
 from consentry.ir.relations import (
     Aggregate,
     DistinctOn,
@@ -31,7 +32,7 @@ from consentry.ir.relations import (
     list_relations,
     rewrite_relations,
 )
-from consentry.ir.stages import Distribution, Stage, StageInput, format_hash
+from consentry.ir.stages import format_hash
 from consentry.planner.analysis.join_cycles import has_join_cycle
 from consentry.planner.analysis.lineage import Demand
 from consentry.planner.distribution.exchanges import Output, Read
@@ -42,7 +43,6 @@ from consentry.planner.relation_sql import find_traits, format_relation
 from consentry.planner.rewrites.equivalences import unshare_scans
 
 _UNTRANSFERABLE_TYPES = (UNKNOWN_TYPE_PREFIX, NULL_TYPE, "AGGREGATE_STATE", "VARIANT")
-_ESTIMATED_BYTES_MAX = 1 << 56  # MessagePack has 64-bit integers
 _EXACT_AGGREGATES = frozenset(
     "avg bit_and bit_or bit_xor bool_and bool_or count_if max min sum".split()  # noqa: SIM905
 )
@@ -127,7 +127,7 @@ class Assembler:
                     self.numbered_fragments[read.name] = None
         return demands
 
-    def _create_stage(self, output: Output) -> tuple[Stage, dict[str, Read], Read | None]:
+    def _create_stage(self, output: Output) -> tuple[Compute, dict[str, Read], Read | None]:
         name, keys = self._names[output], output.hash_keys.keys if output.hash_keys else ()
         relation, inputs = self._name_inputs(
             output.relation, output.probe, is_single=output.is_single
@@ -152,24 +152,21 @@ class Assembler:
                 list(expressions) if output.hash_keys.spreads_nulls else (),
             )
         statement, steps = self._format_steps(root)
-        stage = Stage(
+        sql, traits = format_statement(statement, list(expressions)), find_traits(root)
+        stage = Compute(
             name,
             (),
-            format_statement(statement, list(expressions)),
-            columns,
+            (Query(name, sql, columns, has_join_cycle=has_join_cycle(root), traits=traits),),
             self._hashes.get(name),
             all(_is_deterministic(item, demands[item]) for item in list_relations([root])),
-            min(round(output.byte_count), _ESTIMATED_BYTES_MAX),
-            steps,
-            has_join_cycle(root),
-            find_traits(root),
+            tuple(map(Save, steps)),
         )
         # Each share of a divided input would save all rows of a step that does not read it.
         saved = (item for item in list_relations([output.relation]) if isinstance(item, Saved))
         is_divisible = all(output.probe in list_relations([item]) for item in saved)
         return stage, inputs, output.probe if is_divisible else None
 
-    def _add_inputs(self, stage: Stage, inputs: dict[str, Read], probe: Read | None) -> Stage:
+    def _add_inputs(self, stage: Compute, inputs: dict[str, Read], probe: Read | None) -> Compute:
         items = []
         for name, read in inputs.items():
             source_name = self._get_source_name(read)
@@ -178,7 +175,7 @@ class Assembler:
                 "broadcast" if read.is_broadcast else "hash" if hash_sql else "split"
             )
             is_divisible = read is probe and hash_sql is not None
-            items.append(StageInput(name, source_name, distribution, hash_sql, is_divisible))
+            items.append(TaskInput(name, source_name, distribution, hash_sql, is_divisible))
         return structs.replace(stage, inputs=tuple(items))
 
 

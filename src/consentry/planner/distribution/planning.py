@@ -15,6 +15,7 @@ from consentry.ir.expressions import (
     get_column_indexes,
     iter_subexpressions,
 )
+from consentry.ir.graph import StagePlan
 from consentry.ir.plan import STAGED_ROW_ID, Column, Fragment, PlanRequest, Query, ReusedStep
 from consentry.ir.predicates import is_hashable, is_key_equality
 from consentry.ir.relations import (
@@ -37,7 +38,6 @@ from consentry.ir.relations import (
 from consentry.ir.stages import (
     FragmentKeys,
     FragmentLayout,
-    StagePlan,
     StageRequest,
     format_fragment_hash,
 )
@@ -53,7 +53,7 @@ from consentry.planner.distribution.partitionings import HashKeys
 from consentry.planner.distribution.placement import FragmentFacts, PlacementSearch
 from consentry.planner.distribution.saved_steps import (
     describe_step,
-    list_reused_relations,
+    list_loads,
     name_steps,
 )
 from consentry.planner.planning import Draft, Planner, match_steps
@@ -196,8 +196,9 @@ def _create_stage_plan(request: StageRequest) -> StagePlan:
     root = sources.replace_scans(root, keeps_steps=True)
     positional_reads = find_positional_reads(root.inputs, includes_groups=False)
     positional_names = [item.name for item in positional_reads if isinstance(item, Stored)]
-    reused = list_reused_relations(root, reused_steps)
-    sizes = {item.step.name: request.step_sizes[item.step.candidate_index] for item in reused}
+    loads = list_loads(root, reused_steps)
+    indexes = {step.name: step.candidate_index for step in reused_steps}
+    sizes = {load.name: request.step_sizes[indexes[load.name]] for load in loads}
     row_counts = {name: size.row_count for name, size in sizes.items()}
     estimator = RowEstimator(fragments, fragment_bytes, row_counts)
     root = expand_operators(
@@ -230,12 +231,13 @@ def _create_stage_plan(request: StageRequest) -> StagePlan:
     )
     return StagePlan(
         layouts,
-        assembler.stages,
+        # `_list_statements` gives the stages of a checked query nothing but its safe form.
+        tuple(structs.replace(s, is_total=request.measures_groups) for s in assembler.stages),
         final,
         tuple(name for name in assembler.final_inputs if name not in facts),
         tuple(assembler.numbered_fragments),
         duckdb.__version__,
-        tuple(reused),
+        tuple(loads),
     )
 
 

@@ -3,9 +3,10 @@
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 
+from consentry.ir.graph import Load
 from consentry.ir.plan import Column, ReusedStep, Step
 from consentry.ir.relations import Relation, Saved, Stored, list_relations, rewrite_relations
-from consentry.ir.stages import ReusedRelation, StepSize
+from consentry.ir.stages import StepSize
 from consentry.planner.distribution.estimates import SMALL_RELATION_BYTES
 from consentry.planner.distribution.placement import FragmentFacts
 from consentry.planner.planning import Draft
@@ -41,10 +42,10 @@ def extract_steps(
     return rewrite_relations(root, rewrite), extracted
 
 
-def list_reused_relations(root: Relation, steps: Iterable[ReusedStep]) -> list[ReusedRelation]:
+def list_loads(root: Relation, steps: Iterable[ReusedStep]) -> list[Load]:
     schemas = {i.name: i.schema for i in list_relations([root]) if isinstance(i, Stored)}
     return [
-        ReusedRelation(step, schemas[step.name] or (Column("_row", "BOOLEAN"),))
+        Load(step.name, step.sql, schemas[step.name] or (Column("_row", "BOOLEAN"),))
         for step in steps
         if step.name in schemas
     ]

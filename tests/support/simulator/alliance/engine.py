@@ -31,6 +31,7 @@ from tests.support.simulator.alliance import planner
 from tests.support.simulator.alliance.data import (
     FAILING_FUNCTION,
     RESULT_CHUNK_COUNT,
+    TABLES,
     Derived,
     Rows,
     create_chunk,
@@ -108,7 +109,7 @@ class FakeWorkspace:
     async def compute_task(self, job, task):
         """The task of bucket 0 accounts for the rows of a broadcast."""
         self._verify_open()
-        world, stage, attempt = self._world, task.stage, self.attempt
+        world, stage, attempt = self._world, job.task, self.attempt
         check_engine_version(self.machine, task.engine_version)
         world.report_event("task", self.machine)
         inputs = {
@@ -127,7 +128,7 @@ class FakeWorkspace:
         for item in stage.inputs:
             if item.distribution != "broadcast" or task.first_bucket == 0:
                 for rows in inputs[item.name]:
-                    for bucket, piece in self._route_slices(task, rows.slices):
+                    for bucket, piece in self._route_slices(stage, task, rows.slices):
                         index = level * count + bucket % (count >> level)
                         outputs[index].append(
                             Rows(rows.attempt, (piece,), bucket=bucket, piece_ids=rows.piece_ids)
@@ -160,8 +161,8 @@ class FakeWorkspace:
         byte_count = math.ceil(sum(_get_bytes(self._world, item) for item in derived.slices))
         return self._engine.steps.write_piece(job.step_target, derived, byte_count)
 
-    def _route_slices(self, task, slices):
-        stage, count = task.stage, task.bucket_count
+    def _route_slices(self, stage, task, slices):
+        count = task.bucket_count
         for item in slices:
             if stage.hash_sql is None:
                 yield task.first_bucket, item
@@ -178,10 +179,11 @@ class FakeWorkspace:
         world, attempt = self._world, self.streams[0].attempt
         slices = tuple(self._list_slices(job))
         derived = Derived(attempt.contract_id, attempt.run_id, slices, (), 1)
-        world.checker.check_complete(derived, "keys", [item.table for item in job.plan.fragments])
+        tables = [TABLES[int(item.name.split("_")[2])] for item in job.task.inputs]
+        world.checker.check_complete(derived, "keys", tables)
         await world.sleep_in_worker()
         self._verify_open()
-        if len(job.plan.fragments) > 1:  # The check of a local join
+        if len(job.task.inputs) > 1:  # The check of a local join
             return JoinKeys(b"", int(world.checker.has_foreign_reference))
         if world.random.random() < 0.1:  # Too many keys
             return None
@@ -195,7 +197,7 @@ class FakeWorkspace:
         world = self._world
         world.report_event("compute", self.machine)
         inputs = self._list_rows(staged.part for staged in job.inputs)
-        attempt, row_count = self.attempt, planner.get_row_count(job.plan)
+        attempt, row_count = self.attempt, planner.get_row_count(job.task)
         inputs += [rows for name in job.saved_steps for rows in self._read_step(job, name, attempt)]
         derived, sources = self._derive(attempt, inputs, row_count), self._list_sources(inputs)
         world.checker.observe_computation(
@@ -207,7 +209,7 @@ class FakeWorkspace:
             raise RefusedError(RefusalReason.EXECUTION_FAILED, self._member, "the function failed")
         if row_count > (job.conditions.max_result_rows or row_count):
             raise RefusedError(RefusalReason.POSTCONDITION_FAILED, self._member, "too many rows")
-        steps = {step.name: self._write_piece(job, derived) for step in job.plan.steps}
+        steps = {step.name: self._write_piece(job, derived) for step in job.task.steps}
         for item in world.step_pieces.values():  # A step's retention starts when its run ends
             if item.derived.run_id == derived.run_id:
                 item.derived = replace(item.derived, created_at=world.loop.now)

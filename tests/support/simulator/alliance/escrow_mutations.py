@@ -13,12 +13,11 @@ _RELEASING = "protocol.releasing"
 _VERIFY = f"{_RELEASING}:verify_release"
 _SOURCE = "escrow.store.saved_steps:_Source"
 _CONFIRM = "escrow.reuse_checks:confirm_reuse"
-_GRAPH = "escrow.stages.graph:TaskGraph"
+_SCHEDULER = "escrow.stages.scheduler:Scheduler"
 _MERGE = "protocol.merging:verify_inputs"
-_CHECKS = "escrow.fetch.reductions:_stage_with_checks"
-_UNEXCLUDED_PASSES = Edit(
-    "protocol.constraints:Constraints.allows_pass", "name not in excluded", "True"
-)
+_INPUTS = "escrow.fetch.input_tasks:InputTasks"
+_CHECKS = f"{_INPUTS}._check_keys"
+_UNEXCLUDED_PASSES = Edit("ir.passes:find_excluded_passes", "name in passes", "name in ()")
 _KEYS = "escrow.fetch.join_keys:KeySender._release_keys"
 _UNGUARDED_RELEASE = Edit(_VERIFY, "release.own_scopes", "()")
 _KEY_WITHOUT_SHARES = Edit("consent.permits.step_keys:derive_step_key", "in names]", "in ()]")
@@ -197,34 +196,36 @@ MUTATIONS = {
     **group_mutations(
         flow_scenarios.lose_node_during_stages,
         missing_bucket_skipped=[
-            Edit(f"{_GRAPH}._has_input", "return all(", "return any("),
+            Edit(f"{_SCHEDULER}._has_input", "return all(", "return any("),
             Edit(
-                f"{_GRAPH}._select_outputs",
+                f"{_SCHEDULER}._select_outputs",
                 "for b in producers",
                 "for b in producers if b in self._outputs[item.source_name]",
             ),
             _UNVERIFIED_COVER,
         ],
         output_of_grouped_task_repeated=[
-            Edit(f"{_GRAPH}._select_outputs", "{o.output_id: o for o in", "{object(): o for o in"),
+            Edit(
+                f"{_SCHEDULER}._select_outputs", "{o.output_id: o for o in", "{object(): o for o in"
+            ),
             _UNVERIFIED_COVER,
         ],
         two_executions_of_a_task_mixed=[
             Edit("protocol.merging:has_conflict", "return any(", "return False and any(")
         ],
         task_reads_every_bucket=[
-            Edit(f"{_GRAPH}._select_blocks", "blocks.keys() & indexes", "blocks")
+            Edit(f"{_SCHEDULER}._select_blocks", "blocks.keys() & indexes", "blocks")
         ],
         source_skipped=[
             Edit(
                 "escrow.stages.loading:BucketLoader.load_bucket",
-                "== task.name]",
-                "== task.name][1:]",
+                "== name]",
+                "== name][1:]",
             )
         ],
         first_round_rows_dropped=[
             Edit(
-                "escrow.stages.session:Session._divide_staged_rows",
+                "escrow.stages.session:Session._group_fetched_rows",
                 "in self._staged_inputs",
                 "in ()",
             )
@@ -236,7 +237,7 @@ MUTATIONS = {
             Edit(
                 "escrow.stages.layout:ExecutionLayout.compute_id",
                 "digest(self)",
-                "digest(self.plan)",
+                "digest(self.graph)",
             )
         ],
     ),
@@ -290,7 +291,8 @@ MUTATIONS = {
         flow_scenarios.join_within_owners,
         failed_key_check_ignored=[Edit(_CHECKS, "found.count == 0", "True")],
         key_check_on_incomplete_inputs=[
-            Edit(_CHECKS, "await staging.stage_moderate_inputs()", "True")
+            Edit(_CHECKS, "await fetcher.stage_moderate_inputs()", "True"),
+            Edit(f"{_INPUTS}._collect_keys", "await fetcher.stage_large_inputs()", "pass"),
         ],
         rows_omitted_without_key_check=[
             Edit("owner.scans:create_release_scan", "request.is_matched", "True")
@@ -306,7 +308,9 @@ MUTATIONS = {
         key_check_under_column_limits=[
             Edit("protocol.constraints:merge_constraints", "permit.has_column_limits", "False")
         ],
-        key_check_not_logged=[Edit(_CHECKS, "log_key_checks(joins)", "log_key_checks([])")],
+        key_check_not_logged=[
+            Edit(f"{_INPUTS}._fetch_rows", "log_key_checks(joins)", "log_key_checks([])")
+        ],
     ),
     **group_mutations(
         flow_scenarios.share_keys,
@@ -319,17 +323,12 @@ MUTATIONS = {
         ],
         keys_of_one_owner_only=[
             Edit(
-                "escrow.fetch.join_keys:collect_keys",
-                "in names)",
-                "in names)[:1]",
+                f"{_INPUTS}._collect_keys",
+                "in names]",
+                "in names][:1]",
             )
         ],
         keys_sent_under_min_group_size=[
-            Edit(
-                "escrow.fetch.join_keys:list_key_flows",
-                "execution.conditions.allows_single_values",
-                "True",
-            ),
             _UNEXCLUDED_PASSES,
         ],
     ),

@@ -284,7 +284,11 @@ MUTATIONS = {
                 "protocol.containment:find_excess",
                 "_iter_excesses(computation, flows, plan)",
                 "iter(())",
-            )
+            ),
+            # The escrow would otherwise refuse the same plan.
+            Edit(
+                "protocol.graphs:verify_graph", "_iter_undeclared_edges(graph, flows)", "iter(())"
+            ),
         ],
         gateway_trusted_to_close=[
             _omit_evidence("ESCROW_FENCED"),

@@ -5,6 +5,11 @@ from functools import cache
 
 from msgspec.structs import replace
 
+from consentry.ir.graph import (
+    Load,
+    StagePlan,
+    TaskInput,
+)
 from consentry.ir.plan import (
     Column,
     ColumnUsage,
@@ -18,15 +23,9 @@ from consentry.ir.plan import (
     Step,
 )
 from consentry.ir.scans import KeyMatch, KeyRange, KeySet, Output, ScanExpression, ScanSpec
-from consentry.ir.stages import (
-    FragmentKeys,
-    FragmentLayout,
-    ReusedRelation,
-    Stage,
-    StageInput,
-    StagePlan,
-)
+from consentry.ir.stages import FragmentKeys, FragmentLayout
 from consentry.model.encoding import compute_digest
+from tests.support.task_graphs import create_stage
 
 COLUMNS = (Column("account_id", "BIGINT"),)
 _KEY = ScanExpression("key", "BIGINT", ("account_id",), is_column=True)
@@ -92,20 +91,25 @@ def create_stage_plan(request, engine_version):
     is_broadcast = 8 * sizes[-1] < sizes[0]
     distributions = ["split", "broadcast"] if is_broadcast else ["hash", "hash"]
     inputs = tuple(
-        StageInput(item.name, item.name, kind)
+        TaskInput(item.name, item.name, kind)
         for item, kind in zip(plan.fragments, distributions, strict=False)
     )
     stages = [
-        Stage("_join", inputs, "", COLUMNS, None if is_broadcast else "hash", steps=plan.steps)
+        create_stage(
+            "_join", inputs, "", COLUMNS, None if is_broadcast else "hash", steps=plan.steps
+        )
     ]
     if not is_broadcast:
-        joined, sampled = (StageInput(name, name, "hash") for name in ("_join", "_sample"))
-        stages.append(Stage("_sample", (joined,), "", COLUMNS, "hash", is_deterministic=False))
-        stages.append(Stage("_group", (sampled,), "", COLUMNS))
+        joined, sampled = (TaskInput(name, name, "hash") for name in ("_join", "_sample"))
+        stages.append(
+            create_stage("_sample", (joined,), "", COLUMNS, "hash", is_deterministic=False)
+        )
+        stages.append(create_stage("_group", (sampled,), "", COLUMNS))
     layouts = tuple(
         _create_layout(request, item.name, () if is_broadcast else (0,)) for item in inputs
     )
     final = replace(plan, fragments=(), steps=())
+    stages = [replace(stage, is_total=request.measures_groups) for stage in stages]
     return StagePlan(layouts, tuple(stages), final, (stages[-1].name,), (), engine_version)
 
 
@@ -121,17 +125,17 @@ def _create_reuse_stages(request, engine_version):
     if get_row_count(plan) == UNSTAGED_REUSE_ROW_COUNT:
         return None
     inputs = (
-        StageInput(step.name, step.name, "split"),
-        *(StageInput(item.name, item.name, "broadcast") for item in plan.fragments),
+        TaskInput(step.name, step.name, "split"),
+        *(TaskInput(item.name, item.name, "broadcast") for item in plan.fragments),
     )
     return StagePlan(
         tuple(_create_layout(request, item.name) for item in plan.fragments),
-        (Stage("_scan", inputs, "", COLUMNS, steps=plan.steps),),
+        (create_stage("_scan", inputs, "", COLUMNS, steps=plan.steps),),
         replace(plan, fragments=(), steps=(), reused_steps=()),
         ("_scan",),
         (),
         engine_version,
-        (ReusedRelation(step, COLUMNS),),
+        (Load(step.name, step.sql, COLUMNS),),
     )
 
 

@@ -264,7 +264,7 @@ MUTATIONS = {
     **group_mutations(
         damage_piece,
         damaged_step_kept=[
-            Edit("escrow.jobs:Jobs.compute_result", "isinstance(error, DamagedStepError)", "False")
+            Edit("escrow.jobs:Jobs._execute_graph", "isinstance(error, DamagedStepError)", "False")
         ],
     ),
     **group_mutations(

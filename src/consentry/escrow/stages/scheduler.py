@@ -13,11 +13,11 @@ from consentry.escrow.stages.grouping import group_buckets
 from consentry.escrow.stages.layout import (
     STAGED_ROWS,
     ExecutionLayout,
-    list_final_inputs,
     list_saving_inputs,
 )
 from consentry.escrow.stages.messages import Location, ShuffleBlock, Task, TaskOutput
-from consentry.ir.stages import Stage, StageInput, find_block_indexes, list_block_buckets
+from consentry.ir.graph import Compute, Exchange, Fetch, TaskInput
+from consentry.ir.stages import find_block_indexes, list_block_buckets
 from consentry.protocol.merging import has_conflict
 
 # For each stage and node. Few transfers at a time make the buckets arrive in order.
@@ -46,7 +46,7 @@ def omit_repeated_ids(inputs: Sequence[Sequence[TaskOutput]]) -> tuple[tuple[Tas
     return tuple(tuple(map(omit_listed, outputs)) for outputs in inputs)
 
 
-class TaskGraph:
+class Scheduler:
     def __init__(
         self, layout: ExecutionLayout, coordinator: Location, workers: Sequence[Location]
     ) -> None:
@@ -63,18 +63,26 @@ class TaskGraph:
             str, dict[int, list[ShuffleBlock]]
         ] = {}  # By output id and `ShuffleBlock.bucket`
         self._spent: list[TaskOutput] = []
-        self._final_inputs = list_final_inputs(layout.plan) + list_saving_inputs(layout.plan)
-        inputs = [item for stage in layout.plan.stages for item in stage.inputs]
+        self._final_inputs = [*layout.graph.result.inputs, *list_saving_inputs(layout.graph)]
+        inputs = [item for stage in layout.graph.stages for item in stage.inputs]
         reader_counts = Counter(item.source_name for item in (*inputs, *self._final_inputs))
+        sources = list(map(layout.graph.get_task, reader_counts))
+        # The coordinator's evaluations of the rows that it has fetched
+        self._fetched_tasks = [
+            Task(task.name, (STAGED_ROWS if isinstance(task, Exchange) else 0,))
+            for task in sources
+            if isinstance(task, Fetch | Exchange)
+        ]
         # To load a nondeterministic bucket again for one reader would repeat its other readers.
         self._transient_names = [
-            name
-            for name in dict.fromkeys(source.fragment_name for source in layout.sources)
-            if reader_counts[name] == 1 or layout.is_deterministic(name)
+            task.name
+            for task in sources
+            if isinstance(task, Exchange)
+            and (reader_counts[task.name] == 1 or task.is_deterministic)
         ]
 
     def get_final_inputs(self) -> list[tuple[TaskOutput, ...]] | None:
-        """Return the outputs for each of `list_final_inputs` and `list_saving_inputs`, or None."""
+        """Return the outputs for the inputs of the result and `list_saving_inputs`, or None."""
         if not all(self._has_input(item, ()) for item in self._final_inputs):
             return None
         return [self._select_outputs(item, ()) for item in self._final_inputs]
@@ -142,7 +150,7 @@ class TaskGraph:
         needed: defaultdict[str, set[int]] = defaultdict(set)
         for item in self._final_inputs:
             needed[item.source_name].update(self._layout.list_producer_buckets(item, ()))
-        for stage in reversed(self._layout.plan.stages):
+        for stage in reversed(self._layout.graph.stages):
             missing = sorted(needed[stage.name] - self._outputs[stage.name].keys())
             for item in stage.inputs if missing else ():
                 needed[item.source_name].update(self._layout.list_producer_buckets(item, missing))
@@ -156,11 +164,10 @@ class TaskGraph:
                 self._spent.append(outputs.pop(bucket))
 
     def _iter_assignments(self, needed: dict[str, set[int]]) -> Iterator[Assignment]:
-        for fragment in self._layout.fragments:
-            for bucket in self._list_pending(fragment.name, needed):
-                if bucket == STAGED_ROWS:
-                    yield self._coordinator, Task(fragment.name, (bucket,))
-        for stage in self._layout.plan.stages:
+        for task in self._fetched_tasks:
+            if task.buckets[0] in self._list_pending(task.name, needed):
+                yield self._coordinator, task
+        for stage in self._layout.graph.stages:
             if pending := self._list_pending(stage.name, needed):
                 yield from self._iter_loads(stage, pending, needed)
                 yield from self._iter_stage_tasks(stage, pending)
@@ -169,12 +176,12 @@ class TaskGraph:
         return sorted(needed[name] - self._outputs[name].keys() - self._running[name])
 
     def _iter_loads(
-        self, stage: Stage, pending: list[int], needed: dict[str, set[int]]
+        self, stage: Compute, pending: list[int], needed: dict[str, set[int]]
     ) -> Iterator[Assignment]:
         """Yield the loads of the next buckets for which `stage` waits."""
         for item in stage.inputs:
             name = item.source_name
-            if self._layout.find_stage(name) is not None:
+            if not isinstance(self._layout.graph.get_task(name), Exchange):
                 continue
             buckets = {b for b in self._layout.list_producer_buckets(item, pending) if b >= 0}
             is_bounded = item.distribution != "broadcast"
@@ -193,7 +200,7 @@ class TaskGraph:
                     later = [b for b in unloaded[index + 1 :] if self._locations[b] == location]
                     yield location, Task(name, (bucket,), later_buckets=tuple(later))
 
-    def _iter_stage_tasks(self, stage: Stage, pending: list[int]) -> Iterator[Assignment]:
+    def _iter_stage_tasks(self, stage: Compute, pending: list[int]) -> Iterator[Assignment]:
         layout = self._layout
         if not all(self._has_input(item, ()) for item in stage.inputs):  # Every task needs these
             return
@@ -212,7 +219,7 @@ class TaskGraph:
                 outputs = tuple(self._select_outputs(item, group) for item in stage.inputs)
                 yield location, Task(stage.name, tuple(group), omit_repeated_ids(outputs))
 
-    def _sum_bucket_bytes(self, stage: Stage) -> Counter[int]:
+    def _sum_bucket_bytes(self, stage: Compute) -> Counter[int]:
         block_bytes: Counter[int] = Counter()
         for item in stage.inputs:
             outputs = {o.output_id: o for o in self._outputs[item.source_name].values()}
@@ -229,11 +236,11 @@ class TaskGraph:
                 byte_counts[self._layout.piece_buckets[saved.piece_id]] += saved.byte_count
         return byte_counts
 
-    def _has_input(self, item: StageInput, buckets: Sequence[int]) -> bool:
+    def _has_input(self, item: TaskInput, buckets: Sequence[int]) -> bool:
         outputs = self._outputs[item.source_name]
         return all(b in outputs for b in self._layout.list_producer_buckets(item, buckets))
 
-    def _select_outputs(self, item: StageInput, buckets: Sequence[int]) -> tuple[TaskOutput, ...]:
+    def _select_outputs(self, item: TaskInput, buckets: Sequence[int]) -> tuple[TaskOutput, ...]:
         producers = self._layout.list_producer_buckets(item, buckets)
         outputs = {o.output_id: o for o in (self._outputs[item.source_name][b] for b in producers)}
         if item.distribution == "broadcast":
