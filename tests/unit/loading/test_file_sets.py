@@ -71,6 +71,11 @@ def test_glob_selects_files_and_directories(tmp_path):
     assert convert(f"{tmp_path}/**/*.csv.gz")["n"][1] == ["1", "2", "3"]
 
 
+def test_partition_applies_below_a_plain_directory(tmp_path):
+    write_files(tmp_path, {"b=1/sub/a.parquet": {"n": [1]}, "b=2/a.parquet": {"n": [2]}})
+    assert convert(tmp_path)["b"][1] == ["1", "2"]
+
+
 def test_types_are_inferred_from_all_files(tmp_path):
     write_files(tmp_path, {"a.csv": "n,code\n1,10\n", "b.csv": "code,n\n007,2.5\n"})
     columns = convert(tmp_path)
@@ -103,6 +108,8 @@ def test_files_may_widen_a_type_and_add_a_column(tmp_path):
         ({"a.jsonl": '{"n": NaN}\n'}, "line 1: NaN"),
         ({"a.jsonl": '{"n": 1}\n{"n": '}, "line 2"),
         ({"a.json": '[{"n": 1}]'}, "one object on each line"),
+        ({"a.csv": "n\n1\n", "a.csv.bak": "n\n1\n"}, "a.csv.bak is a backup"),
+        ({"a.csv": "Fee (%),Fee ($)\n1,2\n", "b.csv": "Fee ($),Fee (%)\n2,1\n"}, "earlier file"),
         ({"a.jsonl": ""}, "neither rows"),
     ],
 )
@@ -171,8 +178,9 @@ def test_lake_tables_omit_deleted_rows(tmp_path):
     write_delta_table(tmp_path / "delta")
     assert read_rows(tmp_path / "delta") == EXPECTED
     assert read_rows(write_iceberg_table(tmp_path, str(tmp_path))) == EXPECTED
-    with pytest.raises(InvalidRequestError, match=r"current \.metadata\.json"):
-        convert(tmp_path / "n" / "t")
+    for name in ("n/t", "n/t/data", "delta/branch=007", "delta/branch=*", "delta/**/*.parquet"):
+        with pytest.raises(InvalidRequestError, match="whose files are not its rows"):
+            convert(tmp_path / name)
 
 
 @pytest.fixture

@@ -2,6 +2,7 @@
 
 import glob
 import os
+import re
 from collections.abc import Collection, Iterator
 from dataclasses import replace
 from itertools import takewhile
@@ -27,7 +28,8 @@ from consentry.model.errors import InvalidRequestError
 _FILE_COUNT_MAX = 20_000
 _NULL_PARTITIONS = ("__HIVE_DEFAULT_PARTITION__",)
 # The files of such a table include rows that it has deleted.
-_TABLE_MARKERS = ("/_delta_log/", "/.hoodie/", ".metadata.json")
+_TABLE_MARKERS = ("_delta_log", ".hoodie", "metadata")
+_BACKUP_SUFFIXES = ("~", ".bak", ".old", ".orig", ".tmp", ".part", ".partial")
 
 
 def is_file_set(location: str) -> bool:
@@ -54,15 +56,24 @@ def open_file_set(
     if file_system.isfile(root):
         pieces += reader.iter_pieces(root)
     else:
+        depth = _get_depth(file_system, root)
         for name in _list_files(file_system, root, location):
             try:
-                pieces += (_add_partitions(piece, name) for piece in reader.iter_pieces(name))
+                pieces += (_add_partitions(item, name, depth) for item in reader.iter_pieces(name))
             except (InvalidRequestError, pyarrow.ArrowException, UnicodeError) as error:
                 raise InvalidRequestError(f"{name}: {error}") from error
     if len(reader.formats) > 1:
         formats = " and ".join(sorted(reader.formats))
         raise InvalidRequestError(f"{location} has {formats} files. Select some with a glob")
     return replace(open_pieces(workspace, pieces), text_options=reader.text_options)
+
+
+def _get_depth(file_system: AbstractFileSystem, root: str) -> int:
+    """Return how many leading components of a file's name the user has spelled out."""
+    parts = root.split("/")
+    if file_system.exists(root):
+        return len(parts)
+    return len(list(takewhile(lambda part: not glob.has_magic(part), parts)))
 
 
 def _list_files(file_system: AbstractFileSystem, root: str, location: str) -> list[str]:
@@ -73,14 +84,8 @@ def _list_files(file_system: AbstractFileSystem, root: str, location: str) -> li
         for match, details in matches.items()
         for name in ([match] if details["type"] == "file" else _find_files(file_system, match))
     }
-    if marked := [name for name in names if any(marker in name for marker in _TABLE_MARKERS)]:
-        raise InvalidRequestError(
-            f"{min(marked)} belongs to a Delta, Iceberg or Hudi table, whose files are not its "
-            "rows. Load a Delta table's directory, or an Iceberg table's current .metadata.json"
-        )
-    depth = len(
-        list(takewhile(lambda part: not (is_glob and glob.has_magic(part)), root.split("/")))
-    )
+    _check_plain_files(file_system, names)
+    depth = _get_depth(file_system, root)
     selected = sorted(
         name
         for name in names
@@ -92,6 +97,8 @@ def _list_files(file_system: AbstractFileSystem, root: str, location: str) -> li
         raise InvalidRequestError(
             f"{location} has over {_FILE_COUNT_MAX:,} files. Load them in parts"
         )
+    if backups := [name for name in selected if name.lower().endswith(_BACKUP_SUFFIXES)]:
+        raise InvalidRequestError(f"{backups[0]} is a backup or unfinished. Omit it with a glob")
     first_names: dict[str, str] = {}
     for name in selected if isinstance(file_system, LocalFileSystem) else ():
         if (first := first_names.setdefault(os.path.realpath(name), name)) != name:
@@ -101,17 +108,37 @@ def _list_files(file_system: AbstractFileSystem, root: str, location: str) -> li
     return selected
 
 
+def _check_plain_files(file_system: AbstractFileSystem, names: Collection[str]) -> None:
+    for directory in sorted({parent for name in names for parent in PurePosixPath(name).parents}):
+        delta, hudi, iceberg = (f"{directory}/{marker}" for marker in _TABLE_MARKERS)
+        if directory.name and (
+            file_system.isdir(delta)
+            or file_system.isdir(hudi)
+            or (file_system.isdir(iceberg) and _has_iceberg_metadata(file_system, iceberg))
+        ):
+            raise InvalidRequestError(
+                f"{directory} is a Delta, Iceberg or Hudi table, whose files are not its rows. "
+                "Load a Delta table's directory, or an Iceberg table's current .metadata.json"
+            )
+
+
+def _has_iceberg_metadata(file_system: AbstractFileSystem, directory: str) -> bool:
+    return any(name.endswith(".metadata.json") for name in file_system.ls(directory, detail=False))
+
+
 def _find_files(file_system: AbstractFileSystem, directory: str) -> Iterator[str]:
     """Unlike `find`, this follows links and reports an unreadable directory."""
     for name in file_system.ls(directory, detail=False) if file_system.isdir(directory) else ():
         yield from _find_files(file_system, name) if file_system.isdir(name) else [name]
 
 
-def _add_partitions(piece: Piece, name: str) -> Piece:
-    """Add the values of the `key=value` directories directly above a file that lacks them."""
-    directories = list(takewhile(lambda part: "=" in part, PurePosixPath(name).parts[-2::-1]))
+def _add_partitions(piece: Piece, name: str, depth: int) -> Piece:
+    """Add the `key=value` directories below `depth`, and those directly above it, as columns."""
+    parts = name.split("/")[:-1]
+    above = list(takewhile(lambda part: "=" in part, reversed(parts[:depth])))
+    directories = [part for part in parts[depth - len(above) :] if "=" in part]
     table, kinds = piece.table, dict(piece.text_kinds)
-    for key, _, text in (directory.partition("=") for directory in reversed(directories)):
+    for key, _, text in (directory.partition("=") for directory in directories):
         if (key := unquote(key)).lower() not in map(str.lower, table.column_names):
             value = None if text in _NULL_PARTITIONS else unquote(text, errors="strict")
             values = pyarrow.repeat(pyarrow.scalar(value, pyarrow.string()), table.num_rows)
@@ -131,6 +158,7 @@ class _FileReader:
         self._file_system = file_system
         self._options = self.text_options = options
         self._known_names = known_names
+        self._header_cells: dict[str, str] = {}  # By column name
         self.formats: set[str] = set()
 
     def iter_pieces(self, name: str) -> Iterator[Piece]:
@@ -156,6 +184,13 @@ class _FileReader:
         source = open_csv(workspace, path, self._options, self._known_names)
         self.formats.add(f"{source.text_options.delimiter!r}-separated")
         self.text_options = source.text_options
+        for name, cell in zip(source.names, source.header_cells, strict=True):
+            # Names lose their punctuation, which may be all that tells two columns apart.
+            spelling = re.sub(r"[\s_]+", " ", cell).strip().lower()
+            if (first := self._header_cells.setdefault(name, spelling)) != spelling:
+                raise InvalidRequestError(
+                    f"the header has {cell!r} where an earlier file has {first!r}. Load them apart"
+                )
         rows = workspace.connection.sql(f"FROM {SOURCE_VIEW}").to_arrow_reader()
         table = spool_stream(workspace, rows).rename_columns(source.names)
         workspace.connection.execute(f"DROP VIEW {SOURCE_VIEW}")
