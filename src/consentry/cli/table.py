@@ -176,10 +176,20 @@ def list_tables() -> None:
             format_time(info.loaded_at),
             info.loaded_by,
             format_time(info.complete_through.timestamp()) if info.complete_through else "",
+            ", ".join(f"{i.column} ({format_bytes(i.byte_count)})" for i in info.key_indexes),
         )
         for info in tables
     ]
-    headers = ["Table", "Columns", "Rows", "Size", "Loaded at", "Loaded by", "Complete through"]
+    headers = [
+        "Table",
+        "Columns",
+        "Rows",
+        "Size",
+        "Loaded at",
+        "Loaded by",
+        "Complete through",
+        "Indexes",
+    ]
     print_result(tables, lambda: print_table(headers, rows))
 
 

@@ -1,5 +1,7 @@
 """A local table part, with the checksums that let a reader verify any range of it."""
 
+from functools import lru_cache
+
 from blake3 import blake3
 from msgspec import Struct
 
@@ -8,6 +10,8 @@ from consentry.model.errors import InvalidRequestError, UnavailableError
 BLOCK_BYTES = 256 << 10
 BLOCK_CHECKSUM_BYTES = 16
 TRUSTED_WRITERS = ("DuckDB", "parquet-cpp-arrow")  # Their Parquet statistics are correct
+INDEX_DIRECTORY_SUFFIX = ".indexes"  # After a part's path. The directory has a file per column
+INDEXED_ROW_COUNT_MAX = (1 << 24) - 1
 
 
 class CorruptPartError(UnavailableError):
@@ -34,3 +38,12 @@ class PartFile(Struct, frozen=True, array_like=True):
 
 def compute_block_checksum(block: bytes | memoryview) -> bytes:
     return blake3(block).digest(BLOCK_CHECKSUM_BYTES)
+
+
+def get_index_path(part_path: str, column_name: str, column_type: str) -> str:
+    return f"{part_path}{INDEX_DIRECTORY_SUFFIX}/{_format_index_name(column_name, column_type)}"
+
+
+@lru_cache(maxsize=1024)
+def _format_index_name(column_name: str, column_type: str) -> str:
+    return blake3(repr((column_name, column_type)).encode()).hexdigest(16)

@@ -13,7 +13,6 @@ class Thresholds(Struct, frozen=True, kw_only=True):
     estimated_bytes_min: int = 4 << 20
     sample_row_count: int = 16_384
     sampled_output_bytes_min: int = 16 << 20
-    selective_row_bytes_max: float = 0.01  # A few rows of an estimate's sample
     # Opening and decoding Parquet takes most of the time of a smaller table's scan.
     decoded_table_stored_bytes_max: int = 4 << 20
     scan_task_cost: int = 96 << 20  # In bytes filtered: about 0.1 s
@@ -24,6 +23,14 @@ class Thresholds(Struct, frozen=True, kw_only=True):
     # A scan task outputs a segment per bucket, and each has a fixed cost of about 0.5 ms.
     bucket_segment_bytes: int = 2 << 20
     scan_cache_free_bytes_min: int = 4 << 30  # With less free disk space, jobs may need it
+
+    # Key indexes
+    indexed_row_count_min: int = 65_536  # A smaller part is scanned in about the time of a fetch
+    fetched_row_count_max: int = 256  # Of one part. More rows are in nearly all of its pages
+    probed_key_count_max: int = 2048  # More keys are in nearly all blocks of an index
+    # One node answers a lookup within both limits. The first is in bytes filtered.
+    lookup_cost_max: int = 512 << 20
+    lookup_output_bytes_max: int = 1 << 20
 
     # Streams
     # A part range costs a round trip, a connection and a ledger write. This takes about as long.

@@ -16,6 +16,7 @@ from consentry.ledger.storage.database import open_database
 from consentry.ledger.storage.store import Store
 from consentry.model.errors import InvalidRequestError, UnavailableError
 from consentry.model.files import sync_tree
+from consentry.model.part_files import INDEX_DIRECTORY_SUFFIX
 from consentry.node.config import (
     ABANDONED_DIRECTORY_NAME,
     BLOB_DIRECTORY_NAME,
@@ -61,7 +62,11 @@ def copy_node_directory(source: Path, destination: Path) -> list[str]:
     with lock_directory(source, is_shared=True) if has_run else nullcontext():
         create_empty_directory(destination)
         excluded = shutil.ignore_patterns(
-            ABANDONED_DIRECTORY_NAME, CONFIG_FILE_NAME, ENGINE_DIRECTORY_NAME, LOCK_FILE_NAME
+            ABANDONED_DIRECTORY_NAME,
+            CONFIG_FILE_NAME,
+            ENGINE_DIRECTORY_NAME,
+            LOCK_FILE_NAME,
+            f"*{INDEX_DIRECTORY_SUFFIX}",
         )
         shutil.copytree(source, destination, ignore=excluded, dirs_exist_ok=True)
     destination.chmod(0o700)

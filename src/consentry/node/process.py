@@ -219,7 +219,7 @@ def _create_context(
     )
     engine = WorkerEngine(environment, engine_config, fork_server=fork_server)
     blobs = ReplicatedBlobStore(environment, transport, ledger, blob_directory)
-    tables = TableStore(environment, ledger, blobs, engine)
+    tables = TableStore(environment, transport, ledger, blobs, engine)
     escrow_limits = EscrowLimits(
         limits.memory_bytes,
         limits.job_count,

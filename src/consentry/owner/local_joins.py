@@ -25,6 +25,7 @@ async def apply_local_join(
     source, keys = plan.get_fragment(join.source_fragment), _NO_KEYS
     if source.owner in (None, resources.member):
         source_scan = await create_scan(resources, contract, source, snapshots[source.table])
+        resources.tables.request_indexes(snapshots[source.table], source_scan)
         with resources.tables.repair_on_corruption(source_scan.parts):
             found = await resources.engine.collect_own_keys(
                 source_scan, join.key_set, scan.estimate_output_bytes()

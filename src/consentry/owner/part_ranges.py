@@ -8,6 +8,7 @@ from consentry.workers.interface import InputEstimate, Scan
 
 # A part range costs a round trip, a connection and a ledger write. Each limit takes about as long.
 _FILTERED_BYTES_PER_PART_RANGE = 128 << 20
+_LOOKUP_SIZE_CLASS = 64 << 10
 
 
 def estimate_inputs(
@@ -20,6 +21,8 @@ def estimate_inputs(
 
 
 def _estimate_input(scan: Scan, node_count: int) -> InputEstimate:
+    if scan.estimate is not None and scan.estimate.is_lookup:
+        return InputEstimate(_LOOKUP_SIZE_CLASS, ())
     output_bytes = scan.estimate_output_bytes()
     size_class = 1 << round(math.log2(max(output_bytes, 1)))
     if scan.estimate is None:

@@ -143,6 +143,8 @@ def _iter_parts(secret: bytes, scan: Scan, buckets: Sequence[int]) -> Iterator[_
         return compute_scan_identity(replace(scan, spec=spec)), is_filtered
 
     estimate, largest_bytes = scan.estimate, max((p.byte_count for p in scan.parts), default=0)
+    if estimate is not None and estimate.is_lookup:
+        return
     is_selective = estimate is not None and estimate.output_row_bytes < _FILTERED_ROW_BYTES_MIN
     for index, part in enumerate(scan.parts):
         proved_terms = estimate.proved_terms[index] if estimate and estimate.proved_terms else ()

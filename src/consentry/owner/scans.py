@@ -31,6 +31,7 @@ async def create_release_scan(
     for join in () if is_repeatable else plan.local_joins:
         if join.target_fragment == fragment.name and (join.check is None or request.is_matched):
             scan = await apply_local_join(resources, contract, plan, snapshots, join, scan)
+    resources.tables.request_indexes(snapshots[fragment.table], scan)
     part_range = request.part_range
     parts = scan.parts[part_range.start : part_range.end]
     return replace(

@@ -5,13 +5,21 @@ import os
 import re
 import secrets
 import shutil
+from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from blake3 import blake3
 
+from consentry.ir.columns import Column
 from consentry.model.errors import InvalidRequestError
-from consentry.model.part_files import BLOCK_BYTES, compute_block_checksum
+from consentry.model.part_files import (
+    BLOCK_BYTES,
+    INDEX_DIRECTORY_SUFFIX,
+    compute_block_checksum,
+    get_index_path,
+)
 from consentry.wire.storage import Blob
 
 _BLOB_ID_PATTERN = re.compile(r"[0-9a-f]{32}")
@@ -151,6 +159,35 @@ class BlobDirectory:
 
     def remove(self, file_name: str) -> None:
         (self.path / file_name).unlink(missing_ok=True)
+        self.remove_orphaned_indexes(file_name)
+
+    def remove_orphaned_indexes(self, blob_id: str) -> None:
+        """Follows each deletion of a part and each build, which can overlap."""
+        directory = self.path / (blob_id + INDEX_DIRECTORY_SUFFIX)
+        if directory.exists() and not (self.path / blob_id).exists():
+            with suppress(FileNotFoundError):
+                shutil.rmtree(directory)
+
+    def remove_unused_indexes(self, cutoff_time: float) -> None:
+        """Remove orphaned indexes, and those that no lookup has requested since `cutoff_time`."""
+        for directory in self.path.glob(f"*{INDEX_DIRECTORY_SUFFIX}"):
+            self.remove_orphaned_indexes(directory.stem)
+            with suppress(FileNotFoundError):
+                for path in directory.iterdir():
+                    if path.stat().st_mtime < cutoff_time:
+                        path.unlink()
+
+    def list_index_sizes(
+        self, blob_ids: Sequence[str], columns: Sequence[Column]
+    ) -> dict[Column, list[int]]:
+        """Return the size of each index file. Omit the columns that have none."""
+        sizes: dict[Column, list[int]] = {}
+        for part_path in (f"{self.path}/{blob_id}" for blob_id in blob_ids):
+            for column in columns if os.path.exists(part_path + INDEX_DIRECTORY_SUFFIX) else ():
+                with suppress(FileNotFoundError):
+                    size = os.path.getsize(get_index_path(part_path, column.name, column.type))
+                    sizes.setdefault(column, []).append(size)
+        return sizes
 
     def _sync_entries(self) -> None:
         descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)

@@ -71,10 +71,10 @@ class ReplicatedBlobStore:
         self._transport = transport
         self._ledger = ledger
         self.confirmed_time = ConfirmedTime(environment, transport)
-        self._replica = BlobReplica(
+        self.replica = BlobReplica(
             environment, transport, directory, self._is_deleted, self._is_committed_result
         )
-        self._leftover_names = self._replica.files.list_unsynced()  # Of earlier boots
+        self._leftover_names = self.replica.files.list_unsynced()  # Of earlier boots
         self._tasks = TaskSet()
         # Blob ids whose deletion only a majority read has shown
         self._missed_deletions: LruCache[str, None] = LruCache(_BATCH_SIZE)
@@ -102,18 +102,18 @@ class ReplicatedBlobStore:
         if not self.is_restoring and self._unchecked_blobs:
             with contextlib.suppress(TimeoutError, UnavailableError):
                 async with asyncio.timeout(_FINAL_COPY_TIMEOUT_SECONDS):
-                    blobs, files = list(self._unchecked_blobs.values()), self._replica.files
+                    blobs, files = list(self._unchecked_blobs.values()), self.replica.files
                     await self._fetch_missing_blobs(
-                        await self._replica.run_io(files.list_missing, blobs)
+                        await self.replica.run_io(files.list_missing, blobs)
                     )
 
     async def stop(self) -> None:
         await self._tasks.stop()
-        await self._replica.stop()
+        await self.replica.stop()
 
     def get_path(self, blob_id: str) -> Path:
         """Return where the file of `blob_id` belongs. It need not exist."""
-        return self._replica.files.get_path(blob_id)
+        return self.replica.files.get_path(blob_id)
 
     async def check_space(self, byte_count: int) -> None:
         """Refuse a large upload that would take the ledger's reserve on a node that answers."""
@@ -121,7 +121,7 @@ class ReplicatedBlobStore:
         async def check_node(node: NodeId) -> None:
             with contextlib.suppress(UnavailableError):
                 if node == self._environment.node:
-                    free_bytes = await self._replica.run_io(self._replica.files.get_free_bytes)
+                    free_bytes = await self.replica.run_io(self.replica.files.get_free_bytes)
                 else:
                     free_bytes = await self._transport.call(
                         node, GetFreeBytes(), _SPACE_TIMEOUT_SECONDS
@@ -142,27 +142,27 @@ class ReplicatedBlobStore:
     def is_removed(self, blob: Blob) -> bool:
         """Return whether this node knows that the blob is deleted, and has no verified file."""
         blob_id = blob.blob_id
-        return not self._replica.has_verification(blob_id) and (
+        return not self.replica.has_verification(blob_id) and (
             blob_id in self._missed_deletions or self._is_deleted(blob_id)
         )
 
     async def receive(self, blob_id: str, chunks: AsyncIterable[bytes]) -> None:
         """Write `chunks` to a new, uncommitted file."""
-        await self._replica.receive(blob_id, chunks)
+        await self.replica.receive(blob_id, chunks)
 
     async def describe(self, blob_id: str) -> Blob:
         """Compute the size and checksum of an uncommitted file."""
-        return await self._replica.run_io(self._replica.files.describe, blob_id)
+        return await self.replica.run_io(self.replica.files.describe, blob_id)
 
     async def discard(self, blob_id: str) -> None:
         """Remove an uncommitted file."""
-        await self._replica.remove(blob_id)
+        await self.replica.remove(blob_id)
 
     async def commit(self, blob: Blob, expires_at: float | None = None) -> None:
         data = None
         if blob.byte_count <= CHUNK_BYTES:
-            read_range = self._replica.files.read_range
-            data = await self._replica.run_io(read_range, blob.blob_id, 0, CHUNK_BYTES)
+            read_range = self.replica.files.read_range
+            data = await self.replica.run_io(read_range, blob.blob_id, 0, CHUNK_BYTES)
         value = encode(LiveBlob(blob, expires_at))
         record = Record(BLOB_PREFIX + blob.blob_id, value, self._environment.get_time(), BLOB_GROUP)
         # In this order, so that no node waits for the file of a commit that a crash interrupted.
@@ -172,7 +172,7 @@ class ReplicatedBlobStore:
     async def ensure_local(self, blob: Blob) -> Path:
         if not self._is_deleted(blob.blob_id):
             try:
-                await self._replica.acquire(blob)
+                await self.replica.acquire(blob)
             except UnavailableError as error:
                 if not await self._ledger.read([_DELETION_PREFIX + blob.blob_id]):
                     if isinstance(error, LostBlobError):
@@ -186,10 +186,10 @@ class ReplicatedBlobStore:
     async def get_part_files(self, blobs: Sequence[Blob]) -> tuple[PartFile, ...]:
         """Like `ensure_local`, but without a look at files that were verified before."""
         while True:
-            files = [file for blob in blobs if (file := self._replica.get_part_file(blob))]
+            files = [file for blob in blobs if (file := self.replica.get_part_file(blob))]
             if len(files) == len(blobs):
                 return tuple(files)
-            missing_blobs = [blob for blob in blobs if not self._replica.get_part_file(blob)]
+            missing_blobs = [blob for blob in blobs if not self.replica.get_part_file(blob)]
             await gather_or_cancel(map(self.ensure_local, missing_blobs))
 
     @contextlib.contextmanager
@@ -203,17 +203,17 @@ class ReplicatedBlobStore:
             raise
 
     def report_corruption(self, blob_id: str) -> None:
-        if blob := self._replica.discard_verification(blob_id):
+        if blob := self.replica.discard_verification(blob_id):
             self._queue_check(blob)
 
     async def delete(self, blob: Blob) -> None:
         key = _DELETION_PREFIX + blob.blob_id
         await self._ledger.append([Record(key, b"", self._environment.get_time())], is_urgent=False)
-        await self._replica.remove(blob.blob_id)
+        await self.replica.remove(blob.blob_id)
 
     async def sweep(self) -> None:
         """Queue missing and unverified blobs for repair, and remove the files that are not live."""
-        change_times = await self._replica.run_io(self._replica.files.list_change_times)
+        change_times = await self.replica.run_io(self.replica.files.list_change_times)
         live_blobs = self._list_live_blobs()
         expired_blobs = []
         # Missing files are fetched before existing ones are hashed.
@@ -238,26 +238,26 @@ class ReplicatedBlobStore:
                 loop_time - seen_at >= ORPHAN_AGE_SECONDS
                 and not await self._ledger.read([BLOB_PREFIX + name])
             ):
-                await self._replica.remove(name)
+                await self.replica.remove(name)
 
     async def _remove_leftovers(self) -> None:
         """Remove what a crash has left uncommitted, which no deletion or purge would find."""
         committed_names = await self._select_recorded(BLOB_PREFIX, self._leftover_names)
         for name in sorted(set(self._leftover_names).difference(committed_names)):
-            await self._replica.remove(name)
+            await self.replica.remove(name)
 
     async def _remove_deleted_files(self) -> None:
-        for name in await self._replica.run_io(self._replica.files.list_change_times):
+        for name in await self.replica.run_io(self.replica.files.list_change_times):
             if self._is_deleted(name):
-                await self._replica.remove(name)
+                await self.replica.remove(name)
             await asyncio.sleep(0)
 
     async def _apply_missed_deletions(self) -> None:
         """A replica that cannot write stores no deletion record, so a majority is asked."""
         if self._ledger.get_status().storage_error is not None:
-            names = list(await self._replica.run_io(self._replica.files.list_change_times))
+            names = list(await self.replica.run_io(self.replica.files.list_change_times))
             for name in await self._select_recorded(_DELETION_PREFIX, names):
-                await self._replica.remove(name)
+                await self.replica.remove(name)
 
     async def _select_recorded(self, prefix: str, names: list[str]) -> list[str]:
         """Return those `names` for which a majority read finds a record under `prefix`."""
@@ -316,7 +316,7 @@ class ReplicatedBlobStore:
 
         async def store_copy(node: NodeId) -> None:
             if node == self._environment.node:
-                await self._replica.verify(blob)
+                await self.replica.verify(blob)
             else:
                 await self._transport.call(node, request, timeout_seconds)
 
@@ -346,7 +346,7 @@ class ReplicatedBlobStore:
 
     def _handle_deletion_record(self, record: Record) -> None:
         blob_id = record.key.removeprefix(_DELETION_PREFIX)
-        self._start_with_retries(partial(self._replica.remove, blob_id))
+        self._start_with_retries(partial(self.replica.remove, blob_id))
 
     def _handle_manifest_record(self, record: Record) -> None:
         """A deletion record that arrives within an archive segment calls no listener."""
@@ -379,7 +379,7 @@ class ReplicatedBlobStore:
         errors = []
         for blob in list(self._unchecked_blobs.values()):
             try:
-                if not self._replica.is_verified(blob, SCRUB_INTERVAL_SECONDS):
+                if not self.replica.is_verified(blob, SCRUB_INTERVAL_SECONDS):
                     await self.ensure_local(blob)
             except NotFoundError:
                 pass

@@ -7,6 +7,7 @@ from typing import Protocol
 
 from consentry.model.part_files import PartFile
 from consentry.wire.storage import Blob, TableInfo
+from consentry.workers.interface import Scan
 
 
 class BlobStore(Protocol):
@@ -50,6 +51,9 @@ class Tables(Protocol):
         self, earlier_id: str, later_id: str
     ) -> tuple[tuple[PartFile, ...], tuple[PartFile, ...]] | None:
         """Return each snapshot's parts after the common ones, if only appends lead to the later."""
+
+    def request_indexes(self, snapshot_id: str, scan: Scan) -> None:
+        """Have every node index the columns that `scan` looks up. It has the snapshot's parts."""
 
     def repair_on_corruption(self, parts: Sequence[PartFile]) -> AbstractContextManager[None]:
         """Enclose each scan of `parts`, so that its `CorruptPartError` starts their repair."""

@@ -34,6 +34,7 @@ from consentry.runtime.environment import Environment
 from consentry.runtime.tasks import TaskSet
 from consentry.tables.blobs import ReplicatedBlobStore
 from consentry.tables.catalog import VersionedCatalog, add_barrier
+from consentry.tables.key_indexes import KeyIndexes
 from consentry.tables.loads import Load
 from consentry.tables.mutations import TableMutations
 from consentry.tables.parts import PartStore
@@ -44,9 +45,10 @@ from consentry.tables.retention import PartRetention
 from consentry.tables.retirement import PartRetirement
 from consentry.tables.staleness import check_expected_snapshot, get_snapshot_id
 from consentry.tables.ticks import Ticks
+from consentry.transport.interface import Transport
 from consentry.wire.records import EventRecord, get_sequence_number
 from consentry.wire.storage import TableInfo
-from consentry.workers.interface import Engine
+from consentry.workers.interface import Engine, Scan
 
 RETENTION_INTERVAL_SECONDS = 6 * 3600.0
 TABLE_COUNT_MAX = 1000
@@ -59,7 +61,12 @@ _logger = logging.getLogger(__name__)
 
 class TableStore:
     def __init__(
-        self, environment: Environment, ledger: Ledger, blobs: ReplicatedBlobStore, engine: Engine
+        self,
+        environment: Environment,
+        transport: Transport,
+        ledger: Ledger,
+        blobs: ReplicatedBlobStore,
+        engine: Engine,
     ) -> None:
         self._environment = environment
         self._ledger = ledger
@@ -77,6 +84,9 @@ class TableStore:
         self.upkeep = TableMutations(
             environment, self._catalog, self._parts, self._retention, self._retirement, engine
         )
+        self._indexes = KeyIndexes(
+            environment, transport, blobs, engine, self.get_parts, self._tasks
+        )
         self._listing: tuple[int, dict[str, TableInfo]] = (0, {})  # With its version number
 
     def start(self) -> None:
@@ -85,6 +95,7 @@ class TableStore:
         self._tasks.start(self.apply_retention())
         self._tasks.start_periodic(RETENTION_INTERVAL_SECONDS, self.apply_retention)
         self._tasks.start(self._retire_periodically())
+        self._indexes.start()
         self._ledger.add_listener(CATALOG_PREFIX, self._handle_version)
 
     async def stop(self) -> None:
@@ -100,6 +111,17 @@ class TableStore:
             tables = {infos[key].name: infos[key] for key in ids if infos[key].columns}
             self._listing = (version.number, tables)
         return dict(self._listing[1])
+
+    async def describe_tables(self) -> list[TableInfo]:
+        """Like `list_tables`, with this node's key indexes."""
+        ids = [table.snapshot_id for table in (await self.list_tables()).values()]
+        return [
+            replace(snapshot.table, key_indexes=await self._indexes.list_indexes(snapshot))
+            for snapshot in await self._catalog.read_snapshots(ids)
+        ]
+
+    def request_indexes(self, snapshot_id: str, scan: Scan) -> None:
+        self._indexes.request_indexes(snapshot_id, scan)
 
     async def get_parts(self, snapshot_id: str) -> tuple[PartFile, ...]:
         try:

@@ -20,6 +20,14 @@ class Blob(Struct, frozen=True):
     checksum: str  # BLAKE3 of the file, hexadecimal
 
 
+class KeyIndexInfo(Struct, frozen=True):
+    """The index files of one column, on the node that answered."""
+
+    column: str
+    part_count: int
+    byte_count: int
+
+
 class TableInfo(Struct, frozen=True):
     """The current snapshot of a table. Only `name` and `columns` are published."""
 
@@ -31,6 +39,7 @@ class TableInfo(Struct, frozen=True):
     loaded_at: float
     loaded_by: str
     complete_through: datetime | None = None  # The owner declares that no earlier row is missing.
+    key_indexes: tuple[KeyIndexInfo, ...] = ()  # Only a listing of the tables has them
 
 
 class PublishedTable(Struct, frozen=True, omit_defaults=True):

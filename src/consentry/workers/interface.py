@@ -9,6 +9,7 @@ from msgspec import Struct
 from consentry.contracts.draft_checks import ConstantCheck
 from consentry.contracts.shapes import ShapePlan, ShapeRequest
 from consentry.ir.graph import CheckResult, Compute, StagePlan
+from consentry.ir.lookups import KeyCondition, find_key_condition
 from consentry.ir.plan import (
     Column,
     FormRequest,
@@ -22,6 +23,7 @@ from consentry.ir.scans import KeySet, ScanSpec
 from consentry.ir.stages import FragmentKeys, StageRequest
 from consentry.model.identity import NodeId
 from consentry.model.part_files import PartFile
+from consentry.model.thresholds import get_thresholds
 from consentry.runtime.priority import Priority
 from consentry.wire.contract import Conditions, Function
 from consentry.wire.retention import ScanKeys
@@ -60,6 +62,9 @@ class ScanEstimate(Struct, frozen=True):
     output_row_bytes: float  # The Arrow size of the output, per such row
     # For each part: the indexes of those of `ScanSpec.terms` that all its rows pass
     proved_terms: tuple[frozenset[int], ...] = ()
+    # `row_counts` has only the row groups in which key indexes found candidates. Those include rows
+    # that the filter drops, so nothing that the escrow sees may derive from this estimate.
+    is_lookup: bool = False
 
 
 class Scan(Struct, frozen=True):
@@ -82,7 +87,10 @@ class Scan(Struct, frozen=True):
     # By part index: whether the escrow holds the part's output. If so, the part is skipped, and
     # otherwise it has segments of its own. Unless this is empty, each segment has a `part_number`.
     retained_parts: tuple[tuple[int, bool], ...] = ()
-    is_selective: bool = False  # A hint that few rows of each part pass the row filter
+
+    def find_key_condition(self) -> KeyCondition | None:
+        keys, count_max = self.join_keys, get_thresholds().probed_key_count_max
+        return find_key_condition(self.spec, keys is not None and keys.count <= count_max)
 
     def estimate_output_bytes(self) -> float:
         if self.estimate is None:

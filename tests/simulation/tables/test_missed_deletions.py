@@ -33,7 +33,7 @@ def test_failed_removal_is_repeated(simulate):
         blob = await machines[0].commit_blob(b"deleted")
         await asyncio.sleep(10)
         error = OSError(errno.EIO, "Input/output error")
-        with mock.patch.object(machines[2].blobs._replica.files, "remove", side_effect=error):
+        with mock.patch.object(machines[2].blobs.replica.files, "remove", side_effect=error):
             await machines[0].blobs.delete(blob)
             await asyncio.sleep(3)
         await asyncio.sleep(60)

@@ -38,7 +38,9 @@ class StorageMachine(Machine):
         self.blobs = ReplicatedBlobStore(
             self.environment, self.transport, self.ledger, self.directory
         )
-        self.tables = TableStore(self.environment, self.ledger, self.blobs, InlineEngine())
+        self.tables = TableStore(
+            self.environment, self.transport, self.ledger, self.blobs, InlineEngine()
+        )
 
     def start_services(self):
         self.blobs.start()

@@ -32,8 +32,8 @@ _WRITE_TIMEOUT_SECONDS = 120.0
 
 @router.route("GET", "/v1/tables")
 async def list_tables(call: Call) -> list[TableInfo]:
-    """List the member's own tables, with their current snapshots."""
-    return list((await call.context.tables.list_tables()).values())
+    """List the member's own tables, with their current snapshots and this node's key indexes."""
+    return await call.context.tables.describe_tables()
 
 
 @router.route("POST", "/v1/table-parts", roles=LOADING_ROLES, request_media_type=PARQUET_MEDIA_TYPE)

@@ -49,7 +49,6 @@ def compute_task_key(task: ScanTask, is_compressed: bool) -> str | None:
         part_range_count=1,
         expected_bytes=None,
         unannounced_bytes_max=None,
-        is_selective=False,
     )
     return compute_digest((scan, is_compressed))
 

@@ -11,6 +11,7 @@ import duckdb
 import pyarrow
 from msgspec.structs import replace
 
+from consentry.contracts.table_rules import ROW_GROUP_SIZE
 from consentry.ir.plan import Column
 from consentry.ir.scan_sql import format_row_count, format_scan, format_where_clause
 from consentry.ir.scans import (
@@ -24,6 +25,7 @@ from consentry.ir.scans import (
 from consentry.model.encoding import compute_digest
 from consentry.model.thresholds import get_thresholds
 from consentry.owner.scan.evaluation import get_parameter_values, hide_engine_errors
+from consentry.owner.scan.lookups import probe_indexes
 from consentry.owner.scan.pruning import PartMatch, match_parts
 from consentry.owner.scan.sources import open_source
 from consentry.runtime.cache import LruCache
@@ -49,17 +51,50 @@ def estimate_scan(scan: Scan, member: str) -> ScanEstimate:
     with hide_engine_errors(scan.spec, member):
         matches = match_parts(scan, values)
     row_counts = [match.row_count * match.is_candidate for match in matches]
-    if scan.expected_bytes is None:
-        output_row_bytes = _estimate_output_row_bytes(scan, matches, values)
-    else:
-        output_row_bytes = scan.expected_bytes / max(sum(row_counts), 1)
     names = {name for term in scan.spec.terms for name in term.expression.columns}
+    if scan.spec.key_match is not None:
+        names.update(scan.spec.key_match.key.columns)
     filter_row_bytes = _estimate_row_bytes(c for c in scan.table_columns if c.name in names)
-    return ScanEstimate(
+    estimate = ScanEstimate(
         tuple(row_counts),
         max(filter_row_bytes, _NARROW_VALUE_BYTES),
-        output_row_bytes,
+        (scan.expected_bytes or 0) / max(sum(row_counts), 1),
         tuple(match.proved_terms for match in matches),
+    )
+    # Every node must divide a scan for buckets into the same tasks, whichever indexes it has.
+    if scan.bucket_hash is None and (lookup := _estimate_lookup(scan, estimate, values)):
+        return lookup
+    if scan.expected_bytes is not None:
+        return estimate
+    return replace(estimate, output_row_bytes=_estimate_output_row_bytes(scan, matches, values))
+
+
+def _estimate_lookup(
+    scan: Scan, estimate: ScanEstimate, values: Mapping[str, Any]
+) -> ScanEstimate | None:
+    """Return None unless key indexes cover most rows, and leave little work for this node."""
+    indexes = [index for index, row_count in enumerate(estimate.row_counts) if row_count]
+    results = probe_indexes(scan, [scan.parts[index] for index in indexes], values)
+    row_counts, probed_count, candidate_count = list(estimate.row_counts), 0, 0
+    for index, candidates in zip(indexes, results, strict=True):
+        if candidates is not None:
+            probed_count += row_counts[index]
+            candidate_count += candidates.row_count
+            if (numbers := candidates.row_numbers) is not None:
+                group_count = len({number // ROW_GROUP_SIZE for number in numbers})
+                row_counts[index] = min(row_counts[index], group_count * ROW_GROUP_SIZE)
+    if 2 * probed_count <= (total := sum(estimate.row_counts)):
+        return None
+    output_bytes = candidate_count * total / probed_count * _estimate_row_bytes(scan.spec.columns)
+    thresholds, read_count = get_thresholds(), sum(row_counts)
+    if output_bytes > thresholds.lookup_output_bytes_max or (
+        scan.unannounced_bytes_max is not None
+        and read_count * estimate.filter_row_bytes > thresholds.lookup_cost_max
+    ):
+        return None
+    output_row_bytes = output_bytes / max(read_count, 1)
+    return replace(
+        estimate, row_counts=tuple(row_counts), output_row_bytes=output_row_bytes, is_lookup=True
     )
 
 

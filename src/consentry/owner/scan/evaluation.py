@@ -7,6 +7,7 @@ from typing import Any
 
 import duckdb
 import pyarrow
+from msgspec.structs import replace
 
 from consentry.contracts.description import describe_scan_failure
 from consentry.ir.scan_sql import format_row_count, format_scan
@@ -45,6 +46,7 @@ def iter_bucket_segments(
 
 def count_rows(scan: Scan, member: str) -> int:
     terms = scan.spec.stated_terms
+    scan = replace(scan, spec=replace(scan.spec, terms=tuple(terms), key_match=None))
     row = _fetch_row(scan, partial(format_row_count, terms), list_parameters(terms), member)
     return int(row[0])
 
@@ -62,8 +64,12 @@ def _fetch_row(
     scan: Scan, format_query: Callable[[str], str], parameter_names: Iterable[str], member: str
 ) -> list[Any]:
     """`format_query` receives the relation of the table's rows."""
-    with hide_engine_errors(scan.spec, member), open_source(scan) as (cursor, source):
-        sql, values = format_query(source), get_parameter_values(scan, member)
+    values = get_parameter_values(scan, member)
+    with (
+        hide_engine_errors(scan.spec, member),
+        open_source(scan, format_lookup_source(scan, values)) as (cursor, source),
+    ):
+        sql = format_query(source)
         table = database.open_scan_reader(cursor, sql, values, parameter_names).read_all()
         return [column[0].as_py() for column in table.columns]
 

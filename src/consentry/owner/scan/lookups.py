@@ -1,68 +1,124 @@
-"""Finds the few rows of a lookup first, so that the scan decodes only the pages that hold them.
+"""Narrows a scan to the rows that its parts' key indexes name. See journal/table-indexes.md.
 
-DuckDB does that by itself for a condition on one column. For `payer = $id OR payee = $id` it
-decodes every column of every row, and then filters. The scan still applies its own filter.
+The scan still applies its whole filter, and reads every row of a part without a usable index.
 """
 
-from collections.abc import Mapping
+import itertools
+import os
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import duckdb
-from msgspec.structs import replace
 
-from consentry.ir.scan_sql import format_where_clause
-from consentry.ir.scans import ScanSpec, list_parameters
-from consentry.owner.scan.sources import format_source, list_read_columns, open_source
+from consentry.ir.lookups import KeyCondition, KeyTest, list_key_tests
+from consentry.model.part_files import INDEX_DIRECTORY_SUFFIX, PartFile
+from consentry.model.thresholds import get_thresholds
+from consentry.owner.scan.sources import JOIN_KEY_TEXTS_SQL, format_source, list_read_columns
 from consentry.workers import database
 from consentry.workers.interface import Scan
+from consentry.workers.key_index import Candidates, find_candidates, format_hash
 from consentry.workers.part_file_system import format_relation
 
-_ROW_INDEX_COLUMN = "file_row_number"
-_PART_INDEX_COLUMN = "file_index"  # DuckDB's name
-# With more matches, the second pass would decode most pages.
-_MATCH_COUNT_PER_PART_MAX = 32
+_ROW_NUMBER_COLUMN = "file_row_number"  # DuckDB's name
+_KEYS_PARAMETER = "__keys"
 
 
 def format_lookup_source(scan: Scan, values: Mapping[str, Any]) -> str | None:
-    """Return a query for the rows that pass the row filter, or None to scan all rows."""
-    names = {column.name.lower() for column in scan.table_columns}
-    if (
-        not (scan.is_selective and scan.parts and _is_lookup(scan.spec))
-        or not names.isdisjoint((_PART_INDEX_COLUMN, _ROW_INDEX_COLUMN))  # They would hide DuckDB's
-        or (matches := _find_matches(scan, values)) is None
-    ):
+    """Return a query for a superset of the rows that pass the filter, or None to scan all rows."""
+    row_numbers = [item and item.row_numbers for item in probe_indexes(scan, scan.parts, values)]
+    if all(item is None for item in row_numbers):
         return None
-    columns = list_read_columns(scan)
-    queries = (
-        f"SELECT {database.format_casts(columns)} "
-        f"FROM {format_relation([scan.parts[part_index]], columns, [_ROW_INDEX_COLUMN])} "
-        f"WHERE {_ROW_INDEX_COLUMN} IN ({', '.join(map(str, row_indexes))})"
-        for part_index, row_indexes in sorted(matches.items())
-    )
+    columns, queries = list_read_columns(scan), []
+    pairs = zip(scan.parts, row_numbers, strict=True)
+    for is_scanned, group in itertools.groupby(pairs, lambda pair: pair[1] is None):
+        if is_scanned:
+            queries.append(format_source([part for part, _ in group], columns))
+        else:
+            queries += (
+                f"SELECT {database.format_casts(columns)} "
+                f"FROM {format_relation([part], columns, [_ROW_NUMBER_COLUMN])} "
+                f"WHERE {_ROW_NUMBER_COLUMN} IN ({', '.join(map(str, sorted(numbers)))})"
+                for part, numbers in group
+                if numbers
+            )
     return " UNION ALL ".join(queries) or format_source((), columns)
 
 
-def _is_lookup(spec: ScanSpec) -> bool:
-    return any(term.is_disjunction and len(term.expression.columns) > 1 for term in spec.terms)
+def probe_indexes(
+    scan: Scan, parts: Sequence[PartFile], values: Mapping[str, Any]
+) -> list[Candidates | None]:
+    """Return the candidates of each of `parts`, or None if no index of it serves the filter."""
+    condition = scan.find_key_condition()
+    if (
+        condition is None
+        or any(column.name.lower() == _ROW_NUMBER_COLUMN for column in scan.table_columns)
+        or not any(os.path.exists(part.path + INDEX_DIRECTORY_SUFFIX) for part in parts)
+    ):
+        return [None] * len(parts)
+    hashes = _hash_keys(scan, list_key_tests(condition), values)
+    return [_evaluate_condition(condition, part, hashes) for part in parts]
 
 
-def _find_matches(scan: Scan, values: Mapping[str, Any]) -> dict[int, list[int]] | None:
-    """Return row indexes by part index. Stop and return None as soon as there are too many."""
-    indexes = f"{_PART_INDEX_COLUMN}, {_ROW_INDEX_COLUMN}"
-    columns = list_read_columns(scan)
-    casts = database.format_casts(columns)
-    relation = format_relation(scan.parts, columns, [_PART_INDEX_COLUMN, _ROW_INDEX_COLUMN])
-    rows_sql = f"SELECT {casts}, {indexes} FROM {relation}"
-    limit = _MATCH_COUNT_PER_PART_MAX * len(scan.parts)
-    terms = scan.spec.terms
+def _hash_keys(
+    scan: Scan, tests: Sequence[KeyTest], values: Mapping[str, Any]
+) -> dict[KeyTest, list[int]]:
+    """Omit each test that has too many keys. Cast them in DuckDB, as the scan does."""
+    items, arguments = [], dict[str, Any]()
+    for test in tests:
+        if test.keys is not None:
+            keys = test.keys.sql if test.is_list else f"[{test.keys.sql}]"
+            arguments |= {name: values[name] for name in test.keys.parameters}
+        else:
+            assert scan.join_keys is not None
+            assert scan.spec.key_match is not None
+            texts = JOIN_KEY_TEXTS_SQL.format(keys=f"${_KEYS_PARAMETER}")
+            keys = f"CAST({texts} AS {scan.spec.key_match.key_type}[])"
+            arguments[_KEYS_PARAMETER] = scan.join_keys.data.decode(errors="replace")
+        # An index has no entry for NULL, which is the cast of a key outside the column's range.
+        key_hash = format_hash(f"TRY_CAST(key AS {test.column.type})")
+        items.append(f"list_transform({keys}, lambda key: {key_hash})")
     try:
-        with open_source(replace(scan, join_keys=None), rows_sql) as (cursor, source):
-            sql = f"SELECT {indexes} FROM {source}{format_where_clause(terms)} LIMIT {limit}"
-            reader = database.open_scan_reader(cursor, sql, values, list_parameters(terms))
-            table = reader.read_all()
-    except (duckdb.Error, OSError):  # Such as a cast of a row that the scan's other filters drop
-        return None
-    matches: dict[int, list[int]] = {}
-    for part_index, row_index in zip(table[0].to_pylist(), table[1].to_pylist(), strict=True):
-        matches.setdefault(part_index, []).append(row_index)
-    return matches if table.num_rows < limit else None
+        with database.open_cursor() as cursor:
+            (row,) = cursor.execute(f"SELECT {', '.join(items)}", arguments or None).fetchall()
+    except duckdb.Error:  # The scan reports it, unless it has no row to evaluate it for
+        return {}
+    return {
+        test: sorted(set(hashes or ()))
+        for test, hashes in zip(tests, row, strict=True)
+        if len(hashes or ()) <= get_thresholds().probed_key_count_max
+    }
+
+
+def _evaluate_condition(
+    condition: KeyCondition, part: PartFile, hashes: Mapping[KeyTest, list[int]]
+) -> Candidates | None:
+    if isinstance(condition, KeyTest):
+        is_probed = condition in hashes
+        return find_candidates(part, condition.column, hashes[condition]) if is_probed else None
+    result = None
+    for operand in condition.operands:
+        item = _evaluate_condition(operand, part, hashes)
+        if condition.keyword == "OR":
+            if item is None:
+                return None
+            result = _unite_candidates(result, item) if result else item
+        elif item is not None:
+            result = _intersect_candidates(result, item) if result else item
+            if not result.row_count:
+                break
+    return result
+
+
+def _unite_candidates(first: Candidates, second: Candidates) -> Candidates:
+    if first.row_numbers is None or second.row_numbers is None:
+        return Candidates(first.row_count + second.row_count)
+    numbers = first.row_numbers | second.row_numbers
+    is_listed = len(numbers) <= get_thresholds().fetched_row_count_max
+    return Candidates(len(numbers), numbers if is_listed else None)
+
+
+def _intersect_candidates(first: Candidates, second: Candidates) -> Candidates:
+    if first.row_numbers is None or second.row_numbers is None:
+        return min(first, second, key=lambda item: (item.row_numbers is None, item.row_count))
+    numbers = first.row_numbers & second.row_numbers
+    return Candidates(len(numbers), numbers)

@@ -17,6 +17,8 @@ from consentry.workers import database
 from consentry.workers.interface import JOIN_KEY_BYTES_MAX, Scan
 from consentry.workers.part_file_system import format_relation, mount_parts
 
+JOIN_KEY_TEXTS_SQL = """from_json_strict({keys}, '["VARCHAR"]')"""
+
 _SMALL_TABLE_COUNT_MAX = 32
 _DECODED_BYTES_MAX = 48 << 20  # Of all tables together. One may have half of it
 _COLUMN_BYTES_MIN = 256 << 10  # DuckDB's block size
@@ -125,7 +127,7 @@ def _bind_join_keys(cursor: database.Cursor, scan: Scan) -> Iterator[None]:
         raise InvalidRequestError(
             f"the join keys exceed {JOIN_KEY_COUNT_MAX} values or {JOIN_KEY_BYTES_MAX} bytes"
         )
-    texts = """unnest(from_json_strict($keys, '["VARCHAR"]'))"""
+    texts = f"unnest({JOIN_KEY_TEXTS_SQL.format(keys='$keys')})"
     try:
         [(row_count,)] = cursor.execute(
             f"CREATE TEMP TABLE {JOIN_KEYS_RELATION} AS "

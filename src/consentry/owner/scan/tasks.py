@@ -93,7 +93,6 @@ def _iter_tasks(input_index: int, scan: Scan) -> Iterator[ScanTask]:
         )
         target = min(output_bytes / estimate.output_row_bytes, thresholds.aggregated_row_count_max)
         row_count_max = max(row_count_max, target)
-    is_selective = estimate.output_row_bytes < thresholds.selective_row_bytes_max
     proved_terms = estimate.proved_terms or (frozenset(),) * len(scan.parts)
     specs = {indexes: scan.spec.omit_terms(indexes) for indexes in set(proved_terms)}
     are_shared = [not specs[indexes].has_run_inputs for indexes in proved_terms]
@@ -104,7 +103,7 @@ def _iter_tasks(input_index: int, scan: Scan) -> Iterator[ScanTask]:
         spec = specs.get(proved) or scan.spec.omit_terms(proved)
         yield ScanTask(
             input_index,
-            replace(selected, spec=spec, estimate=None, is_selective=is_selective),
+            replace(selected, spec=spec, estimate=None),
             row_count * row_cost,
             row_count * estimate.output_row_bytes,
             is_cacheable=bool(indexes and estimate.proved_terms),

@@ -66,6 +66,9 @@ class FakeStorage:
         """Every simulated load replaces its table."""
         await self._reach_majority()
 
+    def request_indexes(self, snapshot_id, scan):
+        """A simulated part has no rows to index."""
+
     def repair_on_corruption(self, parts):
         return nullcontext()
 
