@@ -53,7 +53,7 @@ KEY_EXPRESSIONS = {
 KEY_COLUMNS = [Column(f"c{index}", name) for index, name in enumerate(KEY_EXPRESSIONS)]
 NUMBER_TYPES = ["TINYINT", "BIGINT", "HUGEINT", "DOUBLE", "FLOAT", "DECIMAL(38,4)"]
 # By column: the types of keys that its values can be compared with
-KEY_TYPES = {column: NUMBER_TYPES for column in KEY_COLUMNS[:8]} | {
+KEY_TYPES = dict.fromkeys(KEY_COLUMNS[:8], NUMBER_TYPES) | {
     column: ["DATE", "TIMESTAMP", "TIMESTAMPTZ"] for column in (KEY_COLUMNS[12], *KEY_COLUMNS[14:])
 }
 KEY_COUNT = 600
