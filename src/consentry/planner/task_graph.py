@@ -110,7 +110,7 @@ def create_result_task(
         create_inputs(*names, *stage_names),
         plan.queries,
         prelude=(*checks, *map(Save, plan.steps)),
-        segment_filters=tuple(f for f in plan.segment_filters if f.source_fragment in names),
+        segment_filters=plan.segment_filters,
     )
 
 

@@ -112,7 +112,11 @@ def _has_valid_inputs(task: Task, earlier: Mapping[str, Task]) -> bool:
         case Exchange():
             return isinstance(earlier.get(task.source_name), Fetch)
         case Compute():
-            return all(_can_read(item, earlier.get(item.source_name)) for item in task.inputs)
+            # Keys from a part of a filter's source would skip segments that the result needs.
+            whole_names = {item.name for item in task.inputs if item.distribution == "broadcast"}
+            return all(f.source_fragment in whole_names for f in task.segment_filters) and all(
+                _can_read(item, earlier.get(item.source_name)) for item in task.inputs
+            )
     return False
 
 

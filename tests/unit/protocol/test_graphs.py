@@ -9,10 +9,11 @@ from msgspec.structs import replace
 from consentry.ir.graph import CheckResult, Compute, Fetch, Load, TaskGraph, create_inputs
 from consentry.ir.plan import Column, PlanRequest, TableSchema
 from consentry.ir.scans import Output
+from consentry.ir.stages import StageRequest
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import PermissionDeniedError
-from consentry.planner.api import create_plan
-from consentry.planner.task_graph import create_graph
+from consentry.planner.api import create_plan, create_stage_plan
+from consentry.planner.task_graph import add_stages, create_graph
 from consentry.protocol.constraints import Constraints
 from consentry.protocol.graphs import list_passes, verify_graph
 from consentry.wire.contract import Conditions
@@ -35,13 +36,17 @@ GROUP_SIZE = Constraints(Conditions(min_group_size=5))
 ALL_LIMITS = Constraints(Conditions(100, 5, post=("SELECT true",)))
 
 
-def plan_query(sql, **fields):
+def create_request(sql, **fields):
     tables = tuple(
         TableSchema(None, name, columns, "id" if ID in columns else None)
         for name, columns in TABLES.items()
         if name in sql
     )
-    return create_plan(PlanRequest((("sql", sql),), tables, **fields))
+    return PlanRequest((("sql", sql),), tables, **fields)
+
+
+def plan_query(sql, **fields):
+    return create_plan(create_request(sql, **fields))
 
 
 PLANS = {
@@ -133,6 +138,11 @@ def read_fetch_by_hash(graph):
     return edit_result(graph, inputs=(replace(graph.result.inputs[0], distribution="hash"),))
 
 
+def drop_filter_source(graph):
+    name = graph.result.segment_filters[0].source_fragment
+    return edit_result(graph, inputs=tuple(i for i in graph.result.inputs if i.name != name))
+
+
 def remove_hop_limit(graph):
     return replace(graph, input_tasks=(replace(graph.input_tasks[0], count_max=0),))
 
@@ -153,6 +163,7 @@ EDITS = {
     "fetch_repeated": ("group", lambda g: replace(g, input_tasks=2 * g.input_tasks), "2 tasks"),
     "unknown_task": ("group", lambda g: replace(g, escrow_tasks=(Upload(),)), "Upload is unknown"),
     "unknown_input": ("group", lambda g: edit_result(g, inputs=create_inputs("x")), "an input"),
+    "filter_without_source": ("checked", drop_filter_source, "an input of _result"),
     "unhashed_input": ("group", read_fetch_by_hash, "partitioning"),
     "reuse_with_keys": ("keys", lambda g: replace(g, escrow_tasks=(Load("x", ""),)), "excluded"),
 }
@@ -180,6 +191,19 @@ def test_missing_or_late_check_is_rejected(edit_graph):
     graph, flows = build_graph("saving", ALL_LIMITS)
     with pytest.raises(PermissionDeniedError, match="checked"):
         verify_graph(edit_graph(graph), flows, ALL_LIMITS)
+
+
+def test_last_stage_has_no_filter_whose_source_an_earlier_stage_reads():
+    sql = """SELECT kind, amount FROM alliance.accounts JOIN (
+        SELECT payer, amount FROM alliance.payments ORDER BY 2, 1 LIMIT 10) ON id = payer"""
+    request = create_request(sql)
+    plan = create_plan(request)
+    sizes = tuple((f.name, 256 if f.table == "accounts" else 1 << 30) for f in plan.fragments)
+    flows, stages = create_flows(plan), create_stage_plan(StageRequest(request, sizes, 10, False))
+    graph = create_graph(plan, flows, NO_LIMITS)
+    assert graph.result.segment_filters
+    assert [item.table for item in stages.final.fragments] == ["accounts"]
+    verify_graph(add_stages(graph, stages, 10, NO_LIMITS), flows, NO_LIMITS)
 
 
 def test_step_is_rejected_without_reuse_terms():

@@ -227,7 +227,6 @@ def _create_stage_plan(request: StageRequest) -> StagePlan:
         queries=tuple(_format_query(item, relations, request.measures_groups) for item in drafts),
         steps=tuple(assembler.final_steps),
         reused_steps=tuple(item for item in reused_steps if item.name in assembler.final_inputs),
-        key_flows=(),
     )
     return StagePlan(
         layouts,
