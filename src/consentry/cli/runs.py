@@ -95,10 +95,11 @@ output_option = click.option(
 @click.command(cls=Command)
 @_contract_argument
 @parameter_option
-def explain(contract: Path, parameters: dict[str, str]) -> None:
+@click.option("--graph", "shows_graph", is_flag=True, help="Also show each task and its SQL.")
+def explain(contract: Path, parameters: dict[str, str], shows_graph: bool) -> None:
     """Show what CONTRACT would release and who must approve it. Proposes nothing."""
     plan = connect().explain(_load_contract(contract, parameters))
-    print_result(plan, lambda: _print_explanation(plan))
+    print_result(plan, lambda: _print_explanation(plan, shows_graph))
 
 
 @click.command(cls=Command)
@@ -208,7 +209,7 @@ def runs(limit: int, search: str) -> None:
     print_unavailable(found.unavailable_members)
 
 
-def _print_explanation(plan: "Explanation") -> None:
+def _print_explanation(plan: "Explanation", shows_graph: bool) -> None:
     print_line(plan.title or "Untitled contract", "bold")
     print_flows(plan.flows, plan.escrows, plan.recipients, plan.summary)
     print_table(
@@ -227,6 +228,12 @@ def _print_explanation(plan: "Explanation") -> None:
     for suggestion in plan.suggestions:
         print_line()
         print_line(f"To release less: {suggestion}")
+    for task in plan.tasks if shows_graph else ():
+        print_line()
+        print_line(f"{task.name} = {task.kind}({', '.join(task.inputs)})", "bold")
+        print_line(f"  {task.description}")
+        if task.sql is not None:
+            print_line(f"  {task.sql}", "dim")
 
 
 def _print_status(run_status: "RunStatus") -> None:

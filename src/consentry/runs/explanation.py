@@ -11,6 +11,7 @@ from consentry.contracts.suggestions import suggest_reductions
 from consentry.escrow.messages import PreviewReuse
 from consentry.ir.plan import Plan
 from consentry.model.errors import ConsentryError, UnavailableError
+from consentry.runs.graph_description import describe_graph
 from consentry.runs.routing import ESCROW_AFFINITY
 from consentry.runtime.tasks import gather_or_cancel
 from consentry.transport.hedging import call_member
@@ -60,6 +61,7 @@ async def explain_contract(resources: Resources, entry: SignedContract, plan: Pl
         function_hash=get_function_hash(contract),
         reused_intermediates=reused,
         suggestions=suggest_reductions(contract, plan),
+        tasks=describe_graph(contract, plan),
     )
 
 

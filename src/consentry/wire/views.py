@@ -166,6 +166,14 @@ class ExpectedDecision(Struct, frozen=True):
     needs_group_size_waiver: bool = False  # With the action approve, a template gives it
 
 
+class TaskView(Struct, frozen=True):
+    name: str
+    kind: str  # fetch, send_keys, check_keys, iterate, check_groups, save, compute, function, ...
+    inputs: tuple[str, ...]  # Names of other tasks
+    description: str
+    sql: str | None = None
+
+
 class Explanation(Struct, frozen=True, kw_only=True):
     title: str
     flows: tuple[Flow, ...]
@@ -179,6 +187,7 @@ class Explanation(Struct, frozen=True, kw_only=True):
     function_hash: str | None
     reused_intermediates: tuple[str, ...]
     suggestions: tuple[str, ...] = ()  # Sentences: changes that would release much less
+    tasks: tuple[TaskView, ...] = ()  # The task graph, without stages and reuse
 
 
 class ContractInfo(Struct, frozen=True, kw_only=True):

@@ -30,6 +30,7 @@ def test_analyst_commands(invoke, pooled, contract, tmp_path):
     analyst = "bank_01/analyst"
     assert "counterparty_account_id" in invoke(analyst, "catalog")
     assert "bank_02: transactions" in invoke(analyst, "explain", "contract.yaml")
+    assert "sql = compute(_fragment_0" in invoke(analyst, "explain", "contract.yaml", "--graph")
     assert "payment_count" in invoke(analyst, "run", "contract.yaml")
     run_id = invoke(analyst, "run", "contract.yaml", "-o", "x.parquet", "--json")["run_id"]
     assert find_difference(parquet.read_table("x.parquet"), pooled.run_contract(contract)) is None

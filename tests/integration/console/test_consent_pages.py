@@ -31,6 +31,8 @@ def test_proposal_approval_result_and_revocation(alliance, open_console, save_sc
     editor.press("Control+Enter")
     expect(analyst.get_by_label("Data flow")).to_contain_text("bank_04")
     analyst.get_by_text("transactions", exact=True).first.click()
+    analyst.get_by_text("Task graph").click()
+    expect(analyst.get_by_text("Reads transactions at each owner").first).to_be_visible()
     save_screenshot(analyst, "editor")
     click(analyst, "Submit for approval")
     expect(analyst.locator(".timeline .warning")).to_have_text(["Waiting for bank_02 (review)"])

@@ -47,6 +47,16 @@ def list_key_releases(alliance, run):
     return list(auditor.iter_audit_records(contract_id=run.contract_id, kind="join_keys"))
 
 
+def test_explanation_lists_each_task_after_its_inputs(analyst):
+    conditions = {"max_result_rows": 9, "post": ["SELECT true"]}
+    tasks = analyst.explain(create_key_contract(conditions=conditions)).tasks
+    kinds = ["fetch", "send_keys", "fetch", "compute", "check_result", "check_result"]
+    assert [task.kind for task in tasks] == kinds
+    assert [task.inputs for task in tasks[1:3]] == [(task.name,) for task in tasks[:2]]
+    assert set(tasks[3].inputs) == {tasks[0].name, tasks[2].name}
+    assert "$min_amount" in tasks[2].sql
+
+
 def test_owners_release_only_matching_rows(alliance, analyst, pooled):
     reduced = assert_pooled_result(analyst, pooled, create_key_contract())
     whole = assert_pooled_result(analyst, pooled, create_key_contract(share_join_keys=[]))

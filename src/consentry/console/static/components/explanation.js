@@ -1,12 +1,13 @@
 // What a draft would do, before it is proposed.
 
 import { tags } from "../core/dom.js";
+import { createCodeBlock } from "./code.js";
 import { createFlowDiagram } from "./flow-diagram.js";
 import { createNotice } from "./notices.js";
 import { createTable } from "./tables.js";
 import { createBadge, createBulletList, createCard, createChips } from "./widgets.js";
 
-const { div } = tags;
+const { details, div, summary } = tags;
 
 const ACTION_LABELS = {
   reject: "Rejects",
@@ -37,6 +38,16 @@ function createDecisionTable(decisions) {
   );
 }
 
+function createTaskGraph(tasks) {
+  const columns = [
+    ["Task", (task) => task.name],
+    ["Kind", (task) => task.kind],
+    ["Inputs", (task) => createChips(task.inputs)],
+    ["Work", (task) => div(task.description, task.sql && createCodeBlock(task.sql, "sql")), "wide"],
+  ];
+  return details(summary("Task graph"), createTable(columns, tasks));
+}
+
 export function createExplanation(explanation) {
   const reusedSteps = explanation.reused_intermediates;
   return createCard(
@@ -47,5 +58,6 @@ export function createExplanation(explanation) {
     createDecisionTable(explanation.expected_decisions),
     div(createBulletList(explanation.summary)),
     ...explanation.suggestions.map((text) => createNotice("info", `To release less: ${text}`)),
+    createTaskGraph(explanation.tasks),
   );
 }
