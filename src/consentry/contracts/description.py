@@ -225,6 +225,12 @@ def _describe_computation(contract: Contract) -> Iterator[str]:
             "produces the result, which can contain anything that the function reads. "
             f"It goes only to {recipients}."
         )
+    if contract.deliver is not None:
+        yield (
+            "Each recipient gets only the rows whose column "
+            f"{format_literal(contract.deliver.partition_by)} names its own member, and no count "
+            "of the others. Postconditions must also hold for each member's rows."
+        )
 
 
 def _name_keys(contract: Contract, flow: JoinKeyFlow) -> str:

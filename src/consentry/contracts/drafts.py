@@ -111,6 +111,7 @@ def validate_contract(contract: Contract) -> None:
         _validate_computation(contract)
         _validate_join_keys(contract.computation.shared_join_keys, contract)
         _validate_key_flows(contract)
+        _validate_partitioning(contract)
         if (reuse := contract.reuse) is not None:
             _validate_reuse(contract.computation.saved_steps, reuse.purposes, reuse.recipients)
             validation.check_duration("reuse.retention", reuse.retention_seconds)
@@ -244,6 +245,25 @@ def _validate_key_flows(contract: Contract) -> None:
     for check in contract.flows.key_checks:
         if not names.issuperset([check.source_fragment, check.target_fragment]):
             raise InvalidContractError("plan.key_checks: a check names an unknown fragment")
+
+
+def _validate_partitioning(contract: Contract) -> None:
+    """The escrow checks the columns of a function's result."""
+    if (partitioning := contract.partitioning) is None:
+        return
+    validation.check_length("deliver.partition_by", name := partitioning.column_name)
+    for query in () if contract.function else contract.flows.queries:
+        names = [column.name for column in query.columns]
+        if (index := partitioning.find_column(names)) is None:
+            raise InvalidContractError(
+                f"deliver.partition_by: the result needs exactly one column {name!r}; "
+                f"{suggest_name(name, names)}"
+            )
+        if (column_type := query.columns[index].type) != "VARCHAR":
+            raise InvalidContractError(
+                f"deliver.partition_by: the column {name!r} has the type {column_type}; "
+                "expected member names as VARCHAR"
+            )
 
 
 def _validate_parties(contract: Contract) -> None:

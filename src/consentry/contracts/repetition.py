@@ -62,6 +62,7 @@ def restore_draft(contract: Contract) -> ContractDraft:
             terms.recipients,
         ),
         retain_inputs=contract.retain_inputs,
+        deliver=contract.deliver,
         share_join_keys=computation.shared_join_keys,
         omit_small_groups=bool(
             computation.group_guard and computation.group_guard.omits_small_groups

@@ -33,7 +33,7 @@ from consentry.owner.scan.scanners import Scanners
 from consentry.runtime.environment import Environment
 from consentry.runtime.priority import PrioritySemaphore
 from consentry.streams.incoming import StreamClient
-from consentry.wire.storage import Blob
+from consentry.wire.storage import Blob, ResultPartition
 from consentry.workers.config import EngineConfig
 from consentry.workers.encryption import ObjectReader
 from consentry.workers.fork_server import ForkServer
@@ -215,11 +215,15 @@ class WorkerEngine:
         self._runner.pool.prestart()
         return AttemptWorkspace(self._client, self._runner, self._supervisor, self._outputs)
 
-    async def read_result(self, result: Blob, chunk_index: int) -> tuple[bytes, bool]:
+    async def read_result(
+        self, result: Blob, chunk_index: int, partition: ResultPartition | None = None
+    ) -> tuple[bytes, bool]:
         try:
             with open_object_files(self._config) as files:
-                source = files.open_result(result.blob_id, "r")
-                return ObjectReader(source).read_result_chunk(chunk_index)
+                reader = ObjectReader(files.open_result(result.blob_id, "r"))
+                if partition is None:
+                    return reader.read_result_chunk(chunk_index)
+                return reader.read_partition_chunk(partition, chunk_index)
         except IndexError:
             raise InvalidRequestError(f"chunk_index={chunk_index} is out of range") from None
         except OSError as error:

@@ -256,6 +256,8 @@ class Jobs:
             run_id=attempt.run_id,
             conditions=job.conditions,
             row_count=output.row_count,
+            partitions=output.partitions,
+            partition_by=contract.deliver.partition_by if contract.deliver else None,
             epoch=resources.hold.epoch,
         )
         plan = reuse.plan if reuse else execution.plan.plan

@@ -24,7 +24,7 @@ from consentry.transport.interface import Peer
 from consentry.wire.consent import DeliveryEnd
 from consentry.wire.records import PermitSet, ReleaseClosure, ReleaseRecord
 from consentry.wire.signing import Signed
-from consentry.wire.storage import Blob
+from consentry.wire.storage import Blob, ResultPartition
 
 
 @dataclass(slots=True)
@@ -32,6 +32,7 @@ class _Stream:
     peer: Peer
     attempt_id: str
     blob: Blob
+    partition: ResultPartition | None
     expires_at: float
     key: str = ""
     byte_count: int = 0
@@ -53,7 +54,8 @@ class ResultSender:
     async def _handle_open(self, peer: Peer, request: OpenDelivery) -> ResultChunk:
         resources, attempt = self._resources, request.permit_set.attempt
         result, guard = await self._check_release(peer, request.permit_set)
-        stream = _Stream(peer, attempt.attempt_id, result.blob, result.expires_at)
+        partition = result.get_partition(peer.member)
+        stream = _Stream(peer, attempt.attempt_id, result.blob, partition, result.expires_at)
 
         async def stop_stream(is_received: bool) -> ReleaseClosure:
             self._streams.pop(stream.key, None)
@@ -70,8 +72,11 @@ class ResultSender:
             destination=peer.node,
             recipient=attempt.recipient,
             proxy=attempt.proxy,
+            row_filter=result.partition_by and f"{result.partition_by} = '{peer.member}'",
         )
-        preparation = resources.tasks.start(self._prepare_chunk(result, request.chunk_index))
+        preparation = resources.tasks.start(
+            self._prepare_chunk(result, stream, request.chunk_index)
+        )
         stream.key = await self._releases.open_release(
             OpenRelease(record, stop_stream), request.permit_set, guard
         )
@@ -90,7 +95,7 @@ class ResultSender:
         # Nor may the removal of the gateway's member, which the read writes back.
         environment, fence_key = self._resources.environment, get_fence_key(stream.attempt_id)
         chunk, records = await asyncio.gather(
-            self._read_chunk(stream.blob, request.chunk_index),
+            self._read_chunk(stream, request.chunk_index),
             self._resources.ledger.read([fence_key, get_next_roster_key(environment.roster)]),
         )
         if records or environment.get_time() >= stream.expires_at:
@@ -123,7 +128,8 @@ class ResultSender:
         stream.is_complete |= is_last
         return ResultChunk(stream.key, data, is_last)
 
-    async def _read_chunk(self, blob: Blob, chunk_index: int) -> tuple[bytes, bool]:
+    async def _read_chunk(self, stream: _Stream, chunk_index: int) -> tuple[bytes, bool]:
+        blob = stream.blob
         if chunk_index < 0:
             raise InvalidRequestError(f"invalid chunk_index {chunk_index}")
         try:
@@ -132,17 +138,19 @@ class ResultSender:
             # Deleted or expired meanwhile: the next attempt gets the refusal with its reason.
             raise UnavailableError(str(error)) from None
         try:
-            return await self._resources.engine.read_result(blob, chunk_index)
+            return await self._resources.engine.read_result(blob, chunk_index, stream.partition)
         except UnavailableError:
             self._resources.blobs.report_corruption(blob.blob_id)
             raise
 
-    async def _prepare_chunk(self, result: StoredResult, chunk_index: int) -> tuple[bytes, bool]:
+    async def _prepare_chunk(
+        self, result: StoredResult, stream: _Stream, chunk_index: int
+    ) -> tuple[bytes, bool]:
         """Read the first chunk, and make this the only result that the escrow delivers."""
         resources, result_id = self._resources, result.blob.blob_id
         key = f"delivered/{result.contract_id}/{result.run_id}"
         chunk, (chosen,) = await asyncio.gather(
-            self._read_chunk(result.blob, chunk_index),
+            self._read_chunk(stream, chunk_index),
             resources.ledger.decide([resources.create_record(key, result_id)]),
         )
         if decode(chosen.value, str) != result_id:

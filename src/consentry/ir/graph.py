@@ -5,7 +5,7 @@ of `partition_count` buckets. With a hash, a row is in the bucket `hash % partit
 one, it is in any one bucket. A small run has one partition.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import cached_property
 from typing import Literal, TypeVar
 
@@ -90,11 +90,27 @@ class CheckGroups(Struct, frozen=True, tag="check_groups"):
         return f"_groups_of_{self.query_name}"
 
 
+class ResultPartitioning(Struct, frozen=True):
+    """Each row of the result is for the one of `members` that its column `column_name` names."""
+
+    column_name: str
+    members: tuple[str, ...]
+
+    def find_column(self, names: Sequence[str]) -> int | None:
+        """Return the index of the column among `names`, unless it is absent or ambiguous."""
+        indexes = [i for i, name in enumerate(names) if name.lower() == self.column_name.lower()]
+        return indexes[0] if len(indexes) == 1 else None
+
+
 class CheckResult(Struct, frozen=True, omit_defaults=True, tag="check_result"):
-    """Refuses a result with too many rows, or for which one of `statements` does not hold."""
+    """Refuses a result with too many rows, or for which one of `statements` does not hold.
+
+    With `partitioning`, they must also hold for each partition, and each row must be in one.
+    """
 
     row_count_max: int | None = None
     statements: tuple[str, ...] = ()
+    partitioning: ResultPartitioning | None = None
 
 
 class Save(Struct, frozen=True, tag="save"):

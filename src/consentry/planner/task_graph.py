@@ -8,7 +8,6 @@ from msgspec.structs import replace
 from consentry.ir.graph import (
     CheckGroups,
     CheckKeys,
-    CheckResult,
     Compute,
     Exchange,
     Fetch,
@@ -39,7 +38,7 @@ def create_graph(plan: Plan, flows: Flows, constraints: Constraints) -> TaskGrap
         "shared_keys": plan.key_flows,
     }
     excluded = find_excluded_passes(name for name in is_applied if is_applied[name])
-    constraints, conditions = constraints.deny_passes(*excluded), constraints.conditions
+    constraints = constraints.deny_passes(*excluded)
     if constraints.allows_pass("row_reductions"):
         plan = plan.apply_reductions()
     if plan.key_flows and constraints.allows_pass("shared_keys"):
@@ -51,7 +50,7 @@ def create_graph(plan: Plan, flows: Flows, constraints: Constraints) -> TaskGrap
         tuple(input_tasks),
         tuple(Load(step.name, step.sql) for step in plan.reused_steps),
         create_result_task(plan, constraints),
-        CheckResult(conditions.max_result_rows, conditions.post),
+        constraints.result_check,
     )
 
 

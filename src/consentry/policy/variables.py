@@ -124,6 +124,10 @@ VARIABLES: dict[str, tuple[str, Callable[[Contract, str], Any]]] = {
         _TEXT_LIST,
         lambda contract, member: contract.get_key_receivers(*contract.get_key_flows(member)),
     ),
+    "contract.partition_by": (
+        _TEXT,
+        lambda contract, _: contract.deliver.partition_by.lower() if contract.deliver else "",
+    ),
     "contract.template_hash": (_TEXT, lambda contract, _: get_template_hash(contract)),
     "contract.function_hash": (_TEXT, lambda contract, _: get_function_hash(contract) or ""),
 }

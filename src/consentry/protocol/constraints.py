@@ -4,7 +4,9 @@ from collections.abc import Mapping
 from functools import reduce
 
 from msgspec import Struct
+from msgspec.structs import replace
 
+from consentry.ir.graph import CheckResult, ResultPartitioning
 from consentry.ir.passes import Pass, find_excluded_passes
 from consentry.wire.consent import Permit
 from consentry.wire.contract import Conditions, Contract
@@ -13,6 +15,11 @@ from consentry.wire.contract import Conditions, Contract
 class Constraints(Struct, frozen=True):
     conditions: Conditions = Conditions()
     denied_passes: frozenset[Pass] = frozenset()  # Besides those that `conditions` exclude
+    partitioning: ResultPartitioning | None = None
+
+    @property
+    def result_check(self) -> CheckResult:
+        return CheckResult(self.conditions.max_result_rows, self.conditions.post, self.partitioning)
 
     @property
     def checks_groups(self) -> bool:
@@ -23,7 +30,7 @@ class Constraints(Struct, frozen=True):
         return name not in excluded and name not in self.denied_passes
 
     def deny_passes(self, *names: Pass) -> "Constraints":
-        return Constraints(self.conditions, self.denied_passes.union(names))
+        return replace(self, denied_passes=self.denied_passes.union(names))
 
 
 def merge_constraints(contract: Contract, permits: Mapping[str, Permit]) -> Constraints:
@@ -43,4 +50,5 @@ def merge_constraints(contract: Contract, permits: Mapping[str, Permit]) -> Cons
         denied.add("key_checks")
     if contract.reuse is None:
         denied.add("saving")
-    return Constraints(reduce(Conditions.merge, dict.fromkeys(parts)), frozenset(denied))
+    conditions = reduce(Conditions.merge, dict.fromkeys(parts))
+    return Constraints(conditions, frozenset(denied), contract.partitioning)

@@ -10,7 +10,6 @@ from consentry.ir.columns import OWNER_COLUMN_NAME
 from consentry.ir.graph import (
     CheckGroups,
     CheckKeys,
-    CheckResult,
     Compute,
     EscrowTask,
     Exchange,
@@ -177,7 +176,7 @@ def _iter_excluded_passes(graph: TaskGraph, constraints: Constraints) -> Iterato
 
 def _iter_missing_checks(graph: TaskGraph, constraints: Constraints) -> Iterator[str]:
     conditions, result = constraints.conditions, graph.result
-    if graph.result_check != CheckResult(conditions.max_result_rows, conditions.post):
+    if graph.result_check != constraints.result_check:
         yield "the result is not checked against every condition"
     if not constraints.checks_groups:
         return

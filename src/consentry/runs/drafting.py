@@ -125,6 +125,7 @@ class Drafter:
             conditions=draft.conditions,
             reuse=_create_reuse_terms(draft, recipients),
             retain_inputs=draft.retain_inputs,
+            deliver=draft.deliver,
             max_staleness_seconds=parse_optional_duration(draft.max_staleness),
             max_runs=draft.max_runs,
             created_at=now,

@@ -4,6 +4,7 @@ from typing import Any, Literal
 
 from msgspec import Struct, field
 
+from consentry.ir.graph import ResultPartitioning
 from consentry.ir.plan import Parameter, PlanRequest
 from consentry.model.encoding import Tagged
 from consentry.wire.flows import Flows, FragmentFlow, JoinKeyFlow
@@ -93,6 +94,10 @@ class ReuseDraft(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=
     recipients: tuple[str, ...] = ()
 
 
+class DeliveryTerms(Struct, frozen=True, forbid_unknown_fields=True):
+    partition_by: str  # A result column. Each row goes only to the member that it names
+
+
 class ContractDraft(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """The document that an analyst submits."""
 
@@ -116,6 +121,7 @@ class ContractDraft(Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     share_join_keys: tuple[str, ...] = ()  # `[owner.]table.column`
     omit_small_groups: bool = False  # Groups below `min_group_size` then do not refuse the run
     retain_inputs: bool = True  # If false, the run adds nothing to an escrow's retained inputs
+    deliver: DeliveryTerms | None = None
 
 
 class ReuseTerms(Struct, frozen=True):
@@ -162,6 +168,7 @@ class Contract(Tagged, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     expires_at: float
     nonce: str
     has_default_escrows: bool = False  # The draft named none, so a copy chooses them again.
+    deliver: DeliveryTerms | None = None
 
     @property
     def has_retired_fields(self) -> bool:
@@ -170,6 +177,12 @@ class Contract(Tagged, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     @property
     def recipient_members(self) -> list[str]:
         return list(dict.fromkeys(recipient.partition("/")[0] for recipient in self.recipients))
+
+    @property
+    def partitioning(self) -> ResultPartitioning | None:
+        if self.deliver is None:
+            return None
+        return ResultPartitioning(self.deliver.partition_by, tuple(self.recipient_members))
 
     def get_fragments(self, member: str) -> list[FragmentFlow]:
         """Return what may leave `member`: nothing unless it is an owner."""

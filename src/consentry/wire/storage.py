@@ -28,6 +28,13 @@ class KeyIndexInfo(Struct, frozen=True):
     byte_count: int
 
 
+class ResultPartition(Struct, frozen=True, array_like=True):
+    """The range of a result's plaintext that is the Arrow IPC stream of one member's rows."""
+
+    offset: int
+    byte_count: int
+
+
 class TableInfo(Struct, frozen=True):
     """The current snapshot of a table. Only `name` and `columns` are published."""
 

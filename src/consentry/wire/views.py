@@ -260,6 +260,7 @@ class AuditedContract(Struct, frozen=True):
     recipients: tuple[str, ...]
     parameters: dict[str, str]  # JSON values
     approved_by: tuple[str, ...]  # This member's officers, or "rule:<name>"
+    partition_by: str | None = None
 
 
 class AuditRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):

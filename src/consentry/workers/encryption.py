@@ -14,6 +14,7 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from consentry.model.errors import UnavailableError
+from consentry.wire.storage import ResultPartition
 from consentry.workers.messages import ObjectFile, ObjectSummary
 
 FORMAT_VERSION = 1
@@ -91,6 +92,20 @@ class ObjectReader:
             raise IndexError(chunk_index)
         chunk = self.read_record(offset, min(remaining_bytes, RESULT_CHUNK_BYTES))
         return bytes(chunk), remaining_bytes <= RESULT_CHUNK_BYTES
+
+    def read_partition_chunk(
+        self, partition: ResultPartition, chunk_index: int
+    ) -> tuple[bytes, bool]:
+        """Chunks start at the partition's offset, so their sizes disclose no other partition's."""
+        remaining_bytes = partition.byte_count - chunk_index * RESULT_CHUNK_BYTES
+        if chunk_index < 0 or remaining_bytes <= 0:
+            raise IndexError(chunk_index)
+        record_index, start = divmod(partition.offset, RESULT_CHUNK_BYTES)
+        end = start + min(remaining_bytes, RESULT_CHUNK_BYTES)
+        data, _ = self.read_result_chunk(record_index + chunk_index)
+        if end > RESULT_CHUNK_BYTES:
+            data += self.read_result_chunk(record_index + chunk_index + 1)[0]
+        return data[start:end], remaining_bytes <= RESULT_CHUNK_BYTES
 
 
 def _read_range(file: io.FileIO, start: int, end: int) -> bytes:

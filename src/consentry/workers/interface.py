@@ -28,7 +28,7 @@ from consentry.runtime.priority import Priority
 from consentry.wire.contract import Conditions, Function
 from consentry.wire.retention import ScanKeys
 from consentry.wire.saved_steps import Extent, StepPiece
-from consentry.wire.storage import Blob
+from consentry.wire.storage import Blob, ResultPartition
 
 ResultT = TypeVar("ResultT")
 
@@ -205,6 +205,7 @@ class JobOutput(Struct, frozen=True):
     result: Blob  # Encrypted Arrow IPC stream, in the node's blob directory, not yet replicated
     row_count: int
     steps: dict[str, StepPiece]  # By `Step.name`
+    partitions: dict[str, ResultPartition] = {}  # By member
 
 
 class TaskResult(Struct, frozen=True):
@@ -450,5 +451,7 @@ class Engine(Protocol):
     def create_workspace(self) -> Workspace:
         """Raises `UnavailableError` if this node has no sandbox."""
 
-    async def read_result(self, result: Blob, chunk_index: int) -> tuple[bytes, bool]:
+    async def read_result(
+        self, result: Blob, chunk_index: int, partition: ResultPartition | None = None
+    ) -> tuple[bytes, bool]:
         """Decrypt one chunk (at most 1 MiB) of a local result. Return it and whether it is last."""

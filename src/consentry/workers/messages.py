@@ -13,6 +13,7 @@ from consentry.model.errors import ConsentryError
 from consentry.model.identity import MemberInfo
 from consentry.wire.contract import Conditions
 from consentry.wire.retention import ScanKeys
+from consentry.wire.storage import ResultPartition
 from consentry.workers.interface import InputEstimate, Partition, Relation
 
 BUCKETED_BYTES_MAX = 128 << 20  # The rows that a worker holds while it divides them into buckets
@@ -125,6 +126,7 @@ class ObjectSummary(Struct, frozen=True):
     byte_count: int
     checksum: str
     row_count: int
+    partitions: dict[str, ResultPartition] = {}  # Of a partitioned result, by member
 
 
 StepSummaries = dict[str, list[ObjectSummary]]  # Of the step files, by `Step.name`

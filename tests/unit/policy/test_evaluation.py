@@ -112,6 +112,7 @@ def test_every_variable_has_its_documented_value():
         "reuse_recipients": "['bank_09']",
         "join_keys": "[]",
         "join_key_receivers": "[]",
+        "partition_by": "''",
         "template_hash": repr(get_template_hash(contract)),
         "function_hash": repr(FUNCTION_HASH),
     }

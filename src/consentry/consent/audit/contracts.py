@@ -10,6 +10,7 @@ from consentry.consent.contracts import get_contract_key
 from consentry.ir.plan import Parameter
 from consentry.ledger.interface import Record
 from consentry.model.encoding import decode
+from consentry.wire.contract import DeliveryTerms
 from consentry.wire.records import DecisionRecord, get_sequence_key
 from consentry.wire.signing import Signed
 from consentry.wire.views import AuditedContract, AuditRecord
@@ -27,6 +28,7 @@ class _ContractHeader(Struct, frozen=True):
     requester_user: str
     recipients: tuple[str, ...]
     parameters: tuple[Parameter, ...] = ()
+    deliver: DeliveryTerms | None = None
 
 
 async def add_contracts(
@@ -59,4 +61,5 @@ def _describe_contract(record: Record, decision_record: Record | None) -> Audite
         header.recipients,
         {parameter.name: parameter.value for parameter in header.parameters},
         approved_by,
+        header.deliver.partition_by if header.deliver else None,
     )

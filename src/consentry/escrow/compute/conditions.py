@@ -15,7 +15,7 @@ _QUOTED_LENGTH_MAX = 5000
 def run_group_check(session: Session, check: CheckGroups) -> None:
     size_min = check.size_min
     if check.sql is None:
-        raise _create_refusal(
+        raise create_refusal(
             f"min_group_size={size_min} cannot be enforced, because "
             f"{check.query_name} is not in a safe form"
         )
@@ -23,14 +23,14 @@ def run_group_check(session: Session, check: CheckGroups) -> None:
     size = row["size"]
     # One message for every cause, so that it says nothing about the values of a small group.
     if size is not None and size < size_min:
-        raise _create_refusal(
+        raise create_refusal(
             f"a group has fewer than min_group_size={size_min} rows or subjects. A policy's limit "
             "applies before HAVING and LIMIT, and does not count NULL values, sums of mostly zeros "
             "or the rows of the requester and recipients. Aggregate over larger groups, or set "
             "omit_small_groups: true"
         )
     if (row["repetition_count"] or 0) > 1:
-        raise _create_refusal(
+        raise create_refusal(
             "a join repeats a row whose value the query aggregates, which gives that row a weight. "
             "Join on a unique key of the other table, or filter with IN (SELECT ...)"
         )
@@ -45,7 +45,7 @@ def check_postconditions(session: Session, check: CheckResult, row_count: int) -
     _check_row_count(check, row_count)
     if not all(_evaluate_postcondition(session, statement) for statement in check.statements):
         statements = " or ".join(map(repr, check.statements))[:_QUOTED_LENGTH_MAX]
-        raise _create_refusal(f"the postcondition {statements} does not hold")
+        raise create_refusal(f"the postcondition {statements} does not hold")
 
 
 def _evaluate_postcondition(session: Session, statement: str) -> bool:
@@ -65,24 +65,28 @@ def _evaluate_postcondition(session: Session, statement: str) -> bool:
 
 def _check_row_count(check: CheckResult, row_count: int) -> None:
     if check.row_count_max is not None and row_count > check.row_count_max:
-        raise _create_refusal(
-            f"the result has more than max_result_rows={check.row_count_max} rows"
-        )
+        raise create_refusal(f"the result has more than max_result_rows={check.row_count_max} rows")
 
 
 def write_result(
     schema: pyarrow.Schema, batches: Batches, check: CheckResult, target: ObjectFile
 ) -> ObjectSummary:
-    """Encrypt `batches` under the fields of `schema`. Stop as soon as there are too many rows."""
     sink = ResultSink(target)
+    return sink.finish(write_stream(schema, batches, check, sink))
+
+
+def write_stream(
+    schema: pyarrow.Schema, batches: Batches, check: CheckResult, sink: ResultSink
+) -> int:
+    """Write `batches` under the fields of `schema`, and return their checked row count."""
     row_count = 0
     with pyarrow.ipc.new_stream(sink, schema) as writer:
         for batch in batches:
             row_count += batch.num_rows
             _check_row_count(check, row_count)
             writer.write_batch(pyarrow.RecordBatch.from_arrays(batch.columns, schema=schema))
-    return sink.finish(row_count)
+    return row_count
 
 
-def _create_refusal(message: str) -> RefusedError:
+def create_refusal(message: str) -> RefusedError:
     return RefusedError(RefusalReason.POSTCONDITION_FAILED, None, message)

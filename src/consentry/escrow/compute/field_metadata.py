@@ -36,3 +36,7 @@ def _remove_type_metadata(data_type: pyarrow.DataType) -> pyarrow.DataType:
         case pyarrow.RunEndEncodedType():
             return pyarrow.run_end_encoded(*(field.type for field in fields))
     return _LIST_FACTORIES[type(data_type)](*fields) if fields else data_type
+
+
+def rename_fields(schema: pyarrow.Schema, names: list[str]) -> pyarrow.Schema:
+    return pyarrow.schema(f.with_name(name) for f, name in zip(schema, names, strict=True))

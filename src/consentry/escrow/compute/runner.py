@@ -327,6 +327,7 @@ class JobRunner:
             Blob(result_id, result.byte_count, result.checksum),
             result.row_count,
             {name: piece for name, (piece,) in writes.describe_pieces([steps]).items()},
+            result.partitions,
         )
 
     def _choose_step_file_count(self, job: Job) -> int:

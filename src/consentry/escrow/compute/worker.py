@@ -15,8 +15,13 @@ from consentry.escrow.compute.conditions import (
     run_group_check,
     write_result,
 )
-from consentry.escrow.compute.field_metadata import remove_metadata
+from consentry.escrow.compute.field_metadata import remove_metadata, rename_fields
 from consentry.escrow.compute.inputs import add_inputs
+from consentry.escrow.compute.partitions import (
+    WHOLE_RESULT,
+    write_query_partitions,
+    write_table_partitions,
+)
 from consentry.escrow.compute.relations import create_table_source
 from consentry.escrow.compute.session import Session, open_session
 from consentry.escrow.store.step_format import open_saved_step, write_saved_step
@@ -75,18 +80,20 @@ def compute_result(
     """Return the summaries of the result and of the saved steps."""
     query = _get_result_query(request)
     with verify_inputs_afterwards(request), open_task(request) as (session, steps):
-        sql = query.sql
-        if request.result_check.statements:
-            names = deduplicate_names([column.name for column in query.columns])
-            session.create_table("result", sql, names)
+        sql, check = query.sql, request.result_check
+        names = [column.name for column in query.columns]
+        if check.partitioning is not None:
+            session.create_table(WHOLE_RESULT, sql, deduplicate_names(names))
+            session.drop_relations_except(WHOLE_RESULT)
+            return write_query_partitions(session, query.columns, check, target), steps
+        if check.statements:
+            session.create_table("result", sql, deduplicate_names(names))
             session.drop_relations_except("result")
             (row_count,) = session.fetch_row("SELECT count(*) FROM result")
-            check_postconditions(session, request.result_check, row_count)
+            check_postconditions(session, check, row_count)
             sql = "FROM result"
         with session.export_query(sql, query.columns) as (schema, batches):
-            fields = zip(schema, query.columns, strict=True)
-            schema = pyarrow.schema([field.with_name(column.name) for field, column in fields])
-            return write_result(schema, batches, request.result_check, target), steps
+            return write_result(rename_fields(schema, names), batches, check, target), steps
 
 
 def collect_keys(request: ComputeRequest) -> JoinKeys | None:
@@ -133,9 +140,11 @@ def store_function_output(
         ) from None
     schema = pyarrow.schema(map(remove_metadata, reader.schema))
     with open_session({}, 1, memory_bytes) as session:
-        if check.statements:
+        if check.statements or check.partitioning:
             table = pyarrow.Table.from_batches(batches, reader.schema)
             table = pyarrow.Table.from_arrays(table.columns, schema=schema)
+            if check.partitioning:
+                return write_table_partitions(session, table, check, target)
             table = table.rename_columns(deduplicate_names(schema.names))
             session.add_source("result", create_table_source(table))
             check_postconditions(session, check, table.num_rows)

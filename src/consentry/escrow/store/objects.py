@@ -9,13 +9,14 @@ from consentry.consent.contracts import SignedContract
 from consentry.ir.plan import Parameter, Step
 from consentry.ledger.interface import Record
 from consentry.model.encoding import encode
+from consentry.model.errors import PermissionDeniedError
 from consentry.model.identity import NodeId
 from consentry.wire.consent import Snapshots, get_origin_id
 from consentry.wire.contract import Conditions, ReuseTerms
 from consentry.wire.dependencies import Dependency
 from consentry.wire.retention import KeyContext, RetentionTerm
 from consentry.wire.saved_steps import StepPiece, StepUnavailableError
-from consentry.wire.storage import Blob
+from consentry.wire.storage import Blob, ResultPartition
 
 EVICTED = "evicted"  # The closure of an object that a user of the escrow has deleted
 RESULT_GROUP = "result"
@@ -86,6 +87,16 @@ class StoredResult(StoredObject, frozen=True, kw_only=True):
     conditions: Conditions  # Those that the result was checked against
     row_count: int
     epoch: int = 0  # Of the escrow's latest hold. Its next hold voids the result
+    partition_by: str | None = None
+    partitions: dict[str, ResultPartition] = {}  # With `partition_by`: one per recipient's member
+
+    def get_partition(self, member: str) -> ResultPartition | None:
+        """Return the only range that `member` may receive, or None if there are no partitions."""
+        if self.partition_by is None:
+            return None
+        if member not in self.partitions:
+            raise PermissionDeniedError(f"the result has no partition for {member}")
+        return self.partitions[member]
 
     def create_records(self) -> list[Record]:
         """Return the result's record, and a copy for each origin, by which a deletion finds it."""

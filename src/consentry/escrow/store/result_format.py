@@ -1,4 +1,4 @@
-"""The contents of a result: an Arrow IPC stream in encrypted records of a fixed size."""
+"""A result: one Arrow IPC stream, or one per partition, in encrypted records of a fixed size."""
 
 import io
 
@@ -12,12 +12,14 @@ class ResultSink(io.RawIOBase):
     def __init__(self, target: ObjectFile) -> None:
         self._writer = ObjectWriter(target)
         self._chunk = bytearray()
+        self.byte_count = 0
 
     def writable(self) -> bool:
         return True
 
     def write(self, data: pyarrow.Buffer) -> int:
         view = memoryview(data).cast("B")
+        self.byte_count += len(view)
         while view:
             if len(self._chunk) == RESULT_CHUNK_BYTES:
                 self._writer.write_record(self._chunk)

@@ -333,7 +333,7 @@ class FakeEngine:
         if self._unbound_workspace is not None:
             self._unbound_workspace.attempt, self._unbound_workspace = attempt, None
 
-    async def read_result(self, result, chunk_index):
+    async def read_result(self, result, chunk_index, partition=None):
         self._machine.world.report_event("read", self._machine)
         await self._machine.world.sleep_in_worker()
         return create_chunk(result.blob_id, chunk_index), chunk_index >= RESULT_CHUNK_COUNT - 1
