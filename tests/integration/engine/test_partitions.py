@@ -22,8 +22,7 @@ FUNCTION_BODIES = {
     "plain": "return table",
     "dictionary": "return table.set_column(2, 'text', table['text'].dictionary_encode())",
     "view": "return table.set_column(2, 'text', table['text'].cast('string_view'))",
-    "nested_view": "import pyarrow as pa; texts = table['texts'].cast(pa.list_(pa.string_view())); "
-    "return table.set_column(4, 'texts', texts)",
+    "nested_view": "import polars; return polars.from_arrow(table)",
     "categorical": "return table.select([0, 1, 2]).to_pandas().astype({'Payee': 'category'})",
 }
 

@@ -7,6 +7,8 @@ A contract function's author and the conditions see neither, but the recipient w
 import pyarrow
 import pyarrow.compute
 
+from consentry.columnar.arrow_trees import replace_types
+
 _VIEW_TYPES = {
     pyarrow.string_view(): pyarrow.large_string(),
     pyarrow.binary_view(): pyarrow.large_binary(),
@@ -29,7 +31,8 @@ def _compact_array(array: pyarrow.Array) -> pyarrow.Array:
         children = [_compact_array(child) for child in array.flatten()]
         return _replace_children(array, [array.is_valid().buffers()[1]], children)
     if isinstance(array, pyarrow.ListArray | pyarrow.LargeListArray | pyarrow.FixedSizeListArray):
-        array = _copy_values(array)
+        plain_type = replace_types(array.type, lambda item: _VIEW_TYPES.get(item, item))
+        array = _copy_values(array.cast(plain_type))  # `take` accepts no nested view
         buffers = array.buffers()[: array.type.num_buffers]
         return _replace_children(array, buffers, [_compact_array(array.values)])
     if array.type in _VIEW_TYPES:
