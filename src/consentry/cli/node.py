@@ -57,7 +57,7 @@ def status(directory: Path) -> None:
 @click.argument("directory", type=_DIRECTORY)
 @click.argument("backup_directory", type=_DIRECTORY)
 def backup(directory: Path, backup_directory: Path) -> None:
-    """Copy the stopped node in DIRECTORY to BACKUP_DIRECTORY, with its keys and tables.
+    """Copy the node in DIRECTORY, which may run, to BACKUP_DIRECTORY, with its keys and tables.
 
     Exits with 1 if a key, certificate, table part, result or archive file is missing or corrupt.
     """
@@ -79,11 +79,30 @@ def restore(backup_directory: Path, directory: Path) -> None:
     _print_copy(directory)
 
 
+@node.command("declare-lost")
+@click.argument("indexes", metavar="INDEX...", type=int, nargs=-1, required=True)
+@click.option("--reason", required=True, help="Recorded in the audit trail.")
+@click.confirmation_option(
+    prompt="The other nodes will serve without these, and approvals stay valid. That is safe only "
+    "if the lost disks and any rolled-back ones together are a minority. Continue?"
+)
+def declare_lost(indexes: tuple[int, ...], reason: str) -> None:
+    """End a recovery wait for the nodes INDEX. All other nodes must run."""
+    connect().declare_nodes_lost(indexes, reason)
+    print_result(
+        {"state": "recovered"},
+        lambda: print_line(
+            "Recovery has ended. Replace the lost nodes soon, with `consentry member "
+            "replace-node`: until then, a crash of another node can start a new wait."
+        ),
+    )
+
+
 @node.command("end-recovery")
 @click.option("--reason", required=True, help="Recorded in the audit trail.")
 @click.confirmation_option(
     prompt="This voids all of the member's contracts, puts it on hold, and may lose changes that "
-    "only the unreachable nodes hold. `consentry member replace-node` loses nothing. Continue?"
+    "only the unreachable nodes hold. `consentry node declare-lost` voids nothing. Continue?"
 )
 def end_recovery(reason: str) -> None:
     """Let a majority of nodes serve without waiting for lost ones. Starts a hold."""

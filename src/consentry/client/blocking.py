@@ -148,6 +148,7 @@ class Client(BlockingWrapper):
     add_members = wrap_coroutine(AsyncClient.add_members)
     remove_member = wrap_coroutine(AsyncClient.remove_member)
     end_recovery_wait = wrap_coroutine(AsyncClient.end_recovery_wait)
+    declare_nodes_lost = wrap_coroutine(AsyncClient.declare_nodes_lost)
 
 
 def connect(

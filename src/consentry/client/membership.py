@@ -5,7 +5,13 @@ from collections.abc import Iterable
 
 from consentry.client.session import ClientBase
 from consentry.model.errors import ConflictError, UnavailableError
-from consentry.model.membership import RecoveryOverride, RosterChange, RosterEntry, RosterView
+from consentry.model.membership import (
+    LostNodes,
+    RecoveryOverride,
+    RosterChange,
+    RosterEntry,
+    RosterView,
+)
 
 _PROBE_TIMEOUT_SECONDS = 4.0
 
@@ -25,6 +31,13 @@ class MembershipMethods(ClientBase):
 
     async def end_recovery_wait(self, reason: str) -> None:
         """Let the reachable nodes recover without the others. This starts a hold."""
+        await self._override_recovery("/v1/recovery", RecoveryOverride(reason))
+
+    async def declare_nodes_lost(self, indexes: Iterable[int], reason: str) -> None:
+        """Let all other nodes recover without the nodes `indexes`. Approvals stay valid."""
+        await self._override_recovery("/v1/recovery/lost-nodes", LostNodes(tuple(indexes), reason))
+
+    async def _override_recovery(self, path: str, body: RecoveryOverride | LostNodes) -> None:
         # Not hedged: two nodes would each record an override.
         errors: list[Exception] = []
         for endpoint in self._session.endpoints:
@@ -36,8 +49,7 @@ class MembershipMethods(ClientBase):
                 continue
             try:
                 async with asyncio.timeout(self._session.timeout_seconds):
-                    body = RecoveryOverride(reason)
-                    return await endpoint.request("POST", "/v1/recovery", type(None), body=body)
+                    return await endpoint.request("POST", path, type(None), body=body)
             except (ConflictError, UnavailableError) as error:
                 errors.append(error)
             except TimeoutError:

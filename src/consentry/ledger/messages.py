@@ -6,6 +6,7 @@ from typing import ClassVar
 from msgspec import Struct
 
 from consentry.ledger.interface import Record
+from consentry.model.identity import NodeId
 from consentry.transport.interface import Lane, Request, ResponseT
 
 # Senders split their messages at this many bytes of record values.
@@ -163,6 +164,21 @@ class HistoryState(Struct, frozen=True):
         return self.record.key if self.record else ""
 
 
+class Handoff(Struct, frozen=True):
+    """The final votes of the boot `boot_id`. Each of `holders` also has all of its records."""
+
+    boot_id: str
+    holders: tuple[NodeId, ...]
+    registers: dict[str, Register]
+
+
+class LedgerHandOff(_LedgerRequest[None], frozen=True):
+    """Copy the log of the caller, which has stopped voting, and keep `handoff` for its next boot."""
+
+    tag = "LedgerHandOff"
+    handoff: Handoff
+
+
 class ReplicaState(Struct, frozen=True):
     """What recovery needs from a peer besides its records."""
 
@@ -170,6 +186,7 @@ class ReplicaState(Struct, frozen=True):
     is_active: bool
     is_initialized: bool
     registers: dict[str, Register]
+    handoff: Handoff | None  # Of the caller's previous boot
 
 
 class LogPage(Struct, frozen=True):

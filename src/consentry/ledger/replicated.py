@@ -32,6 +32,7 @@ from consentry.ledger.messages import (
     Difference,
     LedgerBatch,
     LedgerFetch,
+    LedgerHandOff,
     LedgerListLog,
     LedgerNotify,
     ListOpen,
@@ -49,6 +50,7 @@ from consentry.ledger.replica import Replica
 from consentry.ledger.replication.anti_entropy import AntiEntropy
 from consentry.ledger.replication.channel import Channel
 from consentry.ledger.replication.generations import GENERATION_PREFIX, claim_generation
+from consentry.ledger.replication.handoff import Handoffs
 from consentry.ledger.replication.history import History
 from consentry.ledger.replication.log import LogClient, LogServer
 from consentry.ledger.replication.paxos import Proposer
@@ -71,6 +73,7 @@ from consentry.model.errors import (
     InvalidRequestError,
     UnavailableError,
 )
+from consentry.model.identity import NodeId
 from consentry.runtime.environment import Environment
 from consentry.runtime.tasks import TaskSet, gather_or_cancel, retry_while_unavailable
 from consentry.transport.interface import Peer, Transport
@@ -101,6 +104,7 @@ class ReplicatedLedger:
         self._log_server = LogServer(environment.boot_id, replica, history)
         self._recovery = Recovery(environment, store, history, self._log_server, clients)
         self._anti_entropy = AntiEntropy(environment.boot_id, transport, replica, clients)
+        self._handoffs = Handoffs(environment.boot_id, transport, replica, clients)
         start_pull = self._anti_entropy.start_pull
         channels = [Channel(node, transport, store, history, start_pull) for node in peers]
         self._quorum = Quorum(replica, channels)
@@ -118,6 +122,7 @@ class ReplicatedLedger:
         self._transport.register(LedgerListLog, self._list_log)
         self._transport.register(LedgerFetch, self._log_server.fetch_records)
         self._transport.register(LedgerNotify, self._anti_entropy.handle_notify)
+        self._transport.register(LedgerHandOff, self._handoffs.handle_handoff)
         self.archive.register_handlers()
         self._clock = clock
         self._main_task = asyncio.create_task(self._run(clock))
@@ -128,6 +133,10 @@ class ReplicatedLedger:
             with suppress(TimeoutError):
                 async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
                     await self._anti_entropy.catch_up()
+
+    async def send_handoff(self) -> tuple[NodeId, ...]:
+        """Prepare a clean stop. Return the peers that suffice for the next recovery, if any."""
+        return await self._handoffs.send_handoff() if self.is_active else ()
 
     async def stop(self) -> None:
         self._replica.is_active = False
@@ -174,17 +183,27 @@ class ReplicatedLedger:
         if self.is_active:
             raise ConflictError(f"node {self._environment.node} is not waiting for recovery")
         void = await self._recovery.waive_missing_nodes(user, reason, self._clock)
+        effect = "the end of the wait, which voids the contracts"
+        await self._append_after_recovery(void, effect)
+        await self._append_after_recovery(await self._recovery.create_history_closure(), effect)
+        return void
+
+    async def declare_nodes_lost(self, indexes: Sequence[int], user: str, reason: str) -> None:
+        """Finish recovery as if the nodes `indexes` had answered with blank disks."""
+        event = await self._recovery.declare_nodes_lost(indexes, user, reason)
+        await self._append_after_recovery(event, "the declaration, which takes effect")
+
+    async def _append_after_recovery(self, record: Record, effect: str) -> None:
+        """The peers become active once they have pulled the operator's decision."""
         deadline = asyncio.get_running_loop().time() + 2 * CALL_TIMEOUT_SECONDS
-        while True:  # The peers become active once they have pulled their waivers.
+        while True:
             try:
-                await self.append([void])
-                await self.append([await self._recovery.create_history_closure()])
-                return void
+                return await self.append([record])
             except UnavailableError as error:
                 if asyncio.get_running_loop().time() > deadline:
                     raise ConsentryError(
-                        f"node {self._environment.node} has recorded the end of the wait, which "
-                        f"voids the contracts once a majority of the nodes serves: {error}"
+                        f"node {self._environment.node} has recorded {effect} once a majority of "
+                        f"the nodes serves: {error}"
                     ) from None
                 await asyncio.sleep(0.1)
 
@@ -339,7 +358,8 @@ class ReplicatedLedger:
         await self._proposer.complete_abandoned_decisions()
 
     def _list_log(self, peer: Peer, request: LedgerListLog) -> LogPage | Awaitable[LogPage]:
-        page = self._log_server.list_log(request)
+        handoff = request.boot and self._handoffs.consume_handoff(peer.node, request.boot.key)
+        page = self._log_server.list_log(request, handoff)
         # A recovering caller may be the only node that knows some other boot id.
         if request.boot is not None and request.boot_hash != self._store.boot_hash:
             self._anti_entropy.start_pull(peer.node)

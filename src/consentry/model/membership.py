@@ -62,6 +62,13 @@ class RecoveryOverride(Struct, frozen=True, forbid_unknown_fields=True):
     reason: Annotated[str, Meta(min_length=1, max_length=1000)]
 
 
+class LostNodes(Struct, frozen=True, forbid_unknown_fields=True):
+    """An operator's declaration that the disks of the nodes `indexes` are lost."""
+
+    indexes: Annotated[tuple[int, ...], Meta(min_length=1, max_length=2)]
+    reason: Annotated[str, Meta(min_length=1, max_length=1000)]
+
+
 def compute_member_fingerprint(member: MemberInfo) -> str:
     """Return a SHA-256 that covers the name, authority, signing key and addresses of `member`."""
     return compute_digest(member)

@@ -1,20 +1,21 @@
-"""Copies the directory of a stopped node, as a backup or from one."""
+"""Copies the directory of a node, as a backup or from one."""
 
 import asyncio
+import os
 import shutil
 import sqlite3
 import time
 from collections.abc import Iterator
-from contextlib import closing, nullcontext, suppress
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from consentry.ledger.archive.files import DIRECTORY_NAME as ARCHIVE_DIRECTORY_NAME
 from consentry.ledger.archive.reader import ArchiveFileError
 from consentry.ledger.interface import CATALOG_PREFIX
 from consentry.ledger.replication.history import History
-from consentry.ledger.storage.database import open_database
+from consentry.ledger.storage.database import copy_running_database, open_database
 from consentry.ledger.storage.store import Store
-from consentry.model.errors import InvalidRequestError, UnavailableError
+from consentry.model.errors import ConflictError, InvalidRequestError, UnavailableError
 from consentry.model.files import sync_tree
 from consentry.model.part_files import INDEX_DIRECTORY_SUFFIX
 from consentry.node.config import (
@@ -45,6 +46,10 @@ from consentry.tables.records import (
 )
 from consentry.wire.storage import Blob
 
+# A running node stores the record of a blob before it has copied the file from a peer.
+_BLOB_TIMEOUT_SECONDS = 10.0
+_BLOB_POLL_SECONDS = 0.2
+
 
 def copy_node_directory(source: Path, destination: Path) -> list[str]:
     """Copy everything durable, and mark the copy of the ledger as possibly out of date.
@@ -58,21 +63,12 @@ def copy_node_directory(source: Path, destination: Path) -> list[str]:
     config = load_config(source)
     if destination.resolve().is_relative_to(config.directory):
         raise InvalidRequestError(f"{destination} is inside {source}")
-    has_run = (source / LOCK_FILE_NAME).exists()  # A backup has no lock file.
-    with lock_directory(source, is_shared=True) if has_run else nullcontext():
-        create_empty_directory(destination)
-        excluded = shutil.ignore_patterns(
-            ABANDONED_DIRECTORY_NAME,
-            CONFIG_FILE_NAME,
-            ENGINE_DIRECTORY_NAME,
-            LOCK_FILE_NAME,
-            f"*{INDEX_DIRECTORY_SUFFIX}",
-        )
-        shutil.copytree(source, destination, ignore=excluded, dirs_exist_ok=True)
-    destination.chmod(0o700)
-    sync_tree(destination)  # Linux reports a failed write to one sync only.
+    create_empty_directory(destination)
     try:
-        missing_paths = _mark_and_verify_copy(destination, config)
+        is_running = _copy_files(source, destination)
+        destination.chmod(0o700)
+        sync_tree(destination)  # Linux reports a failed write to one sync only.
+        missing_paths = _mark_and_verify_copy(destination, config, is_running)
     except sqlite3.Error as error:
         path = destination / LEDGER_FILE_NAME
         raise UnavailableError(f"cannot copy the ledger to {path}: {error}") from error
@@ -83,20 +79,59 @@ def copy_node_directory(source: Path, destination: Path) -> list[str]:
     return sorted(missing_paths)
 
 
-def _mark_and_verify_copy(directory: Path, config: NodeConfig) -> set[str]:
+def _copy_files(source: Path, destination: Path) -> bool:
+    """Return whether the node in `source` is running."""
+    excluded = [ABANDONED_DIRECTORY_NAME, CONFIG_FILE_NAME, ENGINE_DIRECTORY_NAME, LOCK_FILE_NAME]
+
+    def copy_tree() -> None:
+        ignore = shutil.ignore_patterns(*excluded)
+        shutil.copytree(
+            source, destination, ignore=ignore, copy_function=_copy_file, dirs_exist_ok=True
+        )
+
+    with ExitStack() as stack:
+        try:
+            if (source / LOCK_FILE_NAME).exists():  # A backup has no lock file.
+                stack.enter_context(lock_directory(source, is_shared=True))
+        except ConflictError:
+            # The first pass has the files that the node deletes meanwhile, the second the new ones.
+            excluded += [f"{LEDGER_FILE_NAME}*", "*.tmp"]
+            copy_tree()
+            copy_running_database(source / LEDGER_FILE_NAME, destination / LEDGER_FILE_NAME)
+            copy_tree()
+            return True
+        copy_tree()
+    return False
+
+
+def _copy_file(source: str | Path, destination: str | Path) -> None:
+    """Copy `source`, unless it has been deleted, or `destination` has its size and time."""
+    with suppress(FileNotFoundError):
+        if not (os.path.exists(destination) and _get_version(source) == _get_version(destination)):
+            status = os.stat(source)  # Before the copy, so that a concurrent write changes it
+            shutil.copy(source, destination)
+            os.utime(destination, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def _get_version(path: str | Path) -> tuple[int, int]:
+    status = os.stat(path)
+    return status.st_size, status.st_mtime_ns
+
+
+def _mark_and_verify_copy(directory: Path, config: NodeConfig, is_running: bool) -> set[str]:
     path, node_count = directory / LEDGER_FILE_NAME, len(config.api_urls)
     with closing(open_database(path, node_count, rebuilds_if_corrupt=True)) as database:
         was_initialized = database.set_initialized(False)
         if database.corruption is not None:
             database.delete_corrupt_records()
-    missing_paths = asyncio.run(_list_missing_files(directory, config, was_initialized))
+    missing_paths = asyncio.run(_list_missing_files(directory, config, was_initialized, is_running))
     if database.corruption is not None:
         missing_paths.add(LEDGER_FILE_NAME)
     return missing_paths
 
 
 async def _list_missing_files(
-    directory: Path, config: NodeConfig, was_initialized: bool
+    directory: Path, config: NodeConfig, was_initialized: bool, is_running: bool
 ) -> set[str]:
     node_count = len(config.api_urls)
     store = Store(open_database(directory / LEDGER_FILE_NAME, node_count))
@@ -111,10 +146,15 @@ async def _list_missing_files(
         for name in incomplete_tables:
             paths.add(f"{LEDGER_FILE_NAME} (table {name}: replace or drop it if this persists)")
         intact_paths = []
+        deadline = time.monotonic() + (_BLOB_TIMEOUT_SECONDS if is_running else 0)
         for blob in _iter_required_blobs(store, part_ids):
-            path = directory / BLOB_DIRECTORY_NAME / blob.blob_id
+            name = f"{BLOB_DIRECTORY_NAME}/{blob.blob_id}"
+            path = directory / name
+            while not path.exists() and time.monotonic() < deadline:
+                await asyncio.sleep(_BLOB_POLL_SECONDS)
+                _copy_file(config.directory / name, path)
             if not path.exists() or compute_checksums(path)[0] != blob.checksum:
-                paths.add(str(path.relative_to(directory)))
+                paths.add(name)
             else:
                 intact_paths.append(path)
         return paths | list_corrupt_credentials(directory, config.member, intact_paths)

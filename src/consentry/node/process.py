@@ -109,6 +109,8 @@ async def _serve(config: NodeConfig, fork_server: ForkServer | None) -> bool:
             await stop_event.wait()
             await context.ledger.catch_up()  # A backup may follow.
             await context.blobs.finish_copies()
+            if holders := await context.ledger.send_handoff():
+                _logger.info("handed the ledger off to %s", ", ".join(map(str, holders)))
 
         initial_rows: ChangedRows | None = await wait_for_first(
             [serve_forever(), wait_for_signal(), context.ledger.wait_until_superseded()]

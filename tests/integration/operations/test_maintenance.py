@@ -36,7 +36,6 @@ def test_restore_never_revives_a_revoked_contract(tmp_path):
 
         backups = [tmp_path / f"backup_{index}" for index in range(3)]
         directory = bank.node_directories[0]
-        assert "in use" in run_command("node", "backup", directory, backups[0], exit_code=1)
         assert "in use" in run_command("node", "run", directory, exit_code=1)
         for index in range(3):
             bank.stop_node(index)

@@ -2,8 +2,7 @@
 
 import pytest
 
-from tests.support.simulator.ledger.mutations import MUTATIONS
-from tests.support.simulator.ledger.scenarios import SCENARIOS
+from tests.support.simulator.ledger.mutations import MUTATIONS, SCENARIOS
 from tests.support.simulator.runner import find_violation, run_seed, run_seeds, run_simulation
 
 

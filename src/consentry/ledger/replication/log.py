@@ -11,6 +11,7 @@ from consentry.ledger.messages import (
     CALL_TIMEOUT_SECONDS,
     MESSAGE_BYTES_MAX,
     Cursor,
+    Handoff,
     LedgerFetch,
     LedgerListLog,
     LedgerNotify,
@@ -65,7 +66,9 @@ class LogServer:
         if not self._is_boot_recorded:
             raise UnavailableError("the ledger replica has not recorded its boot yet")
 
-    def list_log(self, request: LedgerListLog) -> LogPage | Awaitable[LogPage]:
+    def list_log(
+        self, request: LedgerListLog, handoff: Handoff | None
+    ) -> LogPage | Awaitable[LogPage]:
         self.verify_boot_recorded()
         store = self._store
         if request.boot is not None:
@@ -82,9 +85,8 @@ class LogServer:
         cursor = Cursor(self._boot_id, self._commits.last_sequence)
         if request.boot is None:
             return create_page(cursor, True, None)
-        state = ReplicaState(
-            store.boot_hash, self._replica.is_active, history.is_initialized, dict(store.registers)
-        )
+        is_active, registers = self._replica.is_active, dict(store.registers)
+        state = ReplicaState(store.boot_hash, is_active, history.is_initialized, registers, handoff)
         return self._commits.resolve_when_synced(create_page(cursor, True, state))
 
     def _resolve_cursor(self, cursor: Cursor) -> int:

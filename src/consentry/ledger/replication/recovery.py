@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from consentry.ledger.archive.reader import ArchiveFileError
@@ -14,19 +15,26 @@ from consentry.ledger.interface import (
     VoidEvent,
     get_next_void_key,
 )
-from consentry.ledger.messages import ReplicaState
+from consentry.ledger.messages import Handoff, ReplicaState
 from consentry.ledger.replication.history import History
 from consentry.ledger.replication.log import LogClient, LogServer
 from consentry.ledger.replication.paxos import merge_registers
 from consentry.ledger.storage.store import Store
-from consentry.model.encoding import encode
-from consentry.model.errors import ConflictError, ConsentryError, UnavailableError
+from consentry.model.encoding import decode, encode
+from consentry.model.errors import (
+    ConflictError,
+    ConsentryError,
+    InvalidRequestError,
+    UnavailableError,
+)
 from consentry.model.identity import NodeId
 from consentry.runtime.environment import Environment
-from consentry.wire.records import AUDIT_TOPIC, VOID_PREFIX
+from consentry.wire.records import AUDIT_TOPIC, VOID_PREFIX, EventRecord
 
 # `waiver/<boot id>` lets that boot recover from any majority. It follows a `void/` record.
 WAIVER_PREFIX = "waiver/"
+# `lost/<boot hash>` lists nodes that count as blank disks. Any later boot changes the hash.
+LOST_PREFIX = "lost/"
 _FIRST_RETRY_SECONDS = 0.02
 _RETRY_SECONDS_MAX = 1.0
 _JOIN_TIMEOUT_SECONDS = 3.0
@@ -135,6 +143,37 @@ class Recovery:
         await self._store.commits.resolve_when_synced()
         return void
 
+    async def declare_nodes_lost(self, indexes: Sequence[int], user: str, reason: str) -> Record:
+        """Let the current boots recover without the nodes `indexes`. Return the audit record."""
+        environment, store = self._environment, self._store
+        lost_nodes = sorted({NodeId(environment.member, index) for index in indexes})
+        if unknown := set(lost_nodes) - {environment.node, *self._wakeups}:
+            raise InvalidRequestError(f"{environment.member} has no node {min(unknown).index}")
+        self._server.verify_boot_recorded()
+        if not self._is_finished:
+            await asyncio.gather(*[self._refresh_report(client) for client in self._clients])
+        if self._is_finished:
+            raise ConflictError(f"node {environment.node} is not waiting for recovery")
+        if (missing_nodes := list(self.get_unreached_nodes())) != lost_nodes:
+            raise ConflictError(
+                "exactly the nodes that do not answer must be declared lost: "
+                f"{', '.join(map(str, missing_nodes)) or 'all nodes answer'}"
+            )
+        states = [report.state for report in self._reports.values()]
+        if self._count_initialized(states) < self._majority:
+            raise ConflictError(
+                f"fewer than {self._majority} of the other nodes have a ledger that was neither "
+                "restored nor replaced; only `consentry node end-recovery` can end this wait"
+            )
+        now = environment.get_time()
+        details = {"nodes": [str(node) for node in lost_nodes], "reason": reason}
+        value = encode(EventRecord("node_lost", user, details))
+        event = Record(f"event/node_lost.{store.boot_hash}", value, now, topic=AUDIT_TOPIC)
+        declaration = Record(f"{LOST_PREFIX}{store.boot_hash}", encode(lost_nodes), now)
+        store.store_records([event, declaration])
+        await store.commits.resolve_when_synced()
+        return event
+
     async def create_history_closure(self) -> Record:
         """Wait briefly for the waived peers, and return the record that bars any later one.
 
@@ -152,7 +191,7 @@ class Recovery:
         return [self._environment.boot_id, *(report.boot_id for report in self._reports.values())]
 
     def _handle_record(self, record: Record, is_new_key: bool) -> None:
-        if record.key.startswith((BOOT_PREFIX, WAIVER_PREFIX)):
+        if record.key.startswith((BOOT_PREFIX, WAIVER_PREFIX, LOST_PREFIX)):
             self._state_changed.set()
             for wakeup in self._wakeups.values():
                 wakeup.set()
@@ -181,15 +220,17 @@ class Recovery:
     async def _try_finish(self) -> bool:
         store = self._store
         with contextlib.suppress(UnavailableError):
-            states = self._find_quorum()
+            handoff = self._find_handoff()
+            states = [] if handoff else self._find_quorum()
             if states is None:
                 return False
             sources = [dict(store.registers), *(state.registers for state in states)]
+            sources.append(handoff.registers if handoff else {})
             for key in dict.fromkeys(key for source in sources for key in source):
                 merged = merge_registers(source[key] for source in sources if key in source)
                 if merged != store.registers.get(key) and not self._is_known_decided(key):
                     store.store_register(key, merged)
-            if sum(state.is_active for state in states) < self._majority:
+            if not handoff and sum(state.is_active for state in states) < self._majority:
                 self._start_history()
             self._history.mark_complete()
             store.mark_initialized()
@@ -215,6 +256,14 @@ class Recovery:
         except ArchiveFileError:
             return False
 
+    def _find_handoff(self) -> Handoff | None:
+        """Return the previous boot's handoff, if each of its holders has given it to this boot."""
+        handoffs = {node: report.state.handoff for node, report in self._reports.items()}
+        for handoff in filter(None, handoffs.values()):
+            if all(handoffs.get(node) == handoff for node in handoff.holders):
+                return handoff
+        return None
+
     def _find_quorum(self) -> list[ReplicaState] | None:
         """Return the states of a set of peers with equal boot hashes that suffices, if any."""
         states_by_hash: dict[int, list[ReplicaState]] = {}
@@ -229,6 +278,15 @@ class Recovery:
         if self.has_waiver():
             return len(states) + 1 >= self._majority
         # A majority of blank disks may have lost every copy of a record, or be a mistaken restore.
+        initialized_count = self._count_initialized(states)
+        peer_count = len(states) + self._count_lost_nodes(states)
+        return peer_count == len(self._clients) and initialized_count >= self._majority
+
+    def _count_initialized(self, states: list[ReplicaState]) -> int:
         is_initialized = self._history.get_state().is_initialized
-        initialized_count = is_initialized + sum(state.is_initialized for state in states)
-        return len(states) == len(self._clients) and initialized_count >= self._majority
+        return is_initialized + sum(state.is_initialized for state in states)
+
+    def _count_lost_nodes(self, states: list[ReplicaState]) -> int:
+        """Count the unreached nodes that were declared lost since the latest boot in `states`."""
+        record = self._store.get_record(f"{LOST_PREFIX}{states[0].boot_hash}") if states else None
+        return len(decode(record.value, set[NodeId]) - self._reports.keys()) if record else 0

@@ -1,6 +1,7 @@
 """The files of a replica: a SQLite database, and the redo log that precedes it."""
 
 import asyncio
+import fcntl
 import logging
 import os
 import queue
@@ -10,7 +11,7 @@ import sqlite3
 import threading
 import time
 from collections.abc import Callable
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 from typing import Protocol
@@ -46,6 +47,7 @@ _REWRITE_CHUNK_BYTES = 1 << 20
 _READER_CACHE_KIB = 400  # Random keys rarely hit it, and the kernel holds the pages anyway
 _WRITER_CACHE_KIB = 4000  # Holds the dirty pages of a checkpoint, and is freed after it
 _WAL_BYTES = 8 << 20  # A larger WAL is copied into the database
+_WAL_HEADER_BYTES = 32
 _BUSY_TIMEOUT_MILLISECONDS_MAX = (1 << 31) - 1
 
 StorageCallback = Callable[[Exception | None], None]
@@ -229,7 +231,10 @@ class FileDatabase:
         write them again after a failed sync.
         """
         if self._wal_path.stat().st_size > _WAL_BYTES:
-            self._writer.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
+            # While `copy_running_database` holds the lock, the WAL grows instead.
+            with suppress(BlockingIOError), self._log_paths[0].open("rb") as lock_file:
+                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                self._writer.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
 
     def _discard_corrupt_log(self) -> None:
         """After the loss of synced frames, the replica counts as restored from a backup."""
@@ -323,6 +328,27 @@ def open_database(
         return FileDatabase(path, node_count, rebuilds_if_corrupt=rebuilds_if_corrupt)
     except (sqlite3.Error, OSError) as error:
         raise UnavailableError(f"cannot open the ledger {path}: {error}") from error
+
+
+def copy_running_database(source: Path, destination: Path) -> None:
+    """Copy the replica `source` while its node writes to it. The copy has every synced write."""
+    log_paths, wal_path = _list_log_paths(source), Path(f"{source}-wal")
+    with log_paths[0].open("rb") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_SH)  # The node now only appends to the WAL.
+        modified_at_ns = source.stat().st_mtime_ns
+        shutil.copy(source, destination)
+        # The node overwrites a frame only after the WAL has its changes, so the WAL comes last.
+        logs = [path.read_bytes() for path in log_paths]
+        wal = wal_path.read_bytes()
+        with wal_path.open("rb") as wal_file:  # The first commit after `_copy_wal` restarts it.
+            if wal_file.read(_WAL_HEADER_BYTES) != wal[:_WAL_HEADER_BYTES]:
+                wal = wal_path.read_bytes()
+        if source.stat().st_mtime_ns != modified_at_ns:
+            raise ConflictError(f"the node of {source} stopped during the copy; repeat the command")
+    Path(f"{destination}-wal").write_bytes(wal)
+    with closing(_connect(destination, _WRITER_CACHE_KIB, 0)) as connection:
+        log = RedoLog(connection, logs)
+        apply_changes(connection, log.pending_rows, log.frame_id)
 
 
 def initialize_database(path: Path, node_count: int) -> None:

@@ -97,7 +97,10 @@ def _get_state(context: NodeContext) -> tuple[NodeState, str]:
     if status.storage_error is not None:
         return "storage_error", status.storage_error
     if not status.is_active:
-        return "recovering", f"waiting for {', '.join(map(str, status.waiting_for)) or 'peers'}"
+        message = f"waiting for {', '.join(map(str, status.waiting_for)) or 'peers'}"
+        if 0 < 2 * len(status.waiting_for) < len(context.config.api_urls):
+            message += "; start or replace them, or run `consentry node declare-lost`"
+        return "recovering", message
     nodes = context.environment.roster.get_member(context.environment.member).node_ids
     suspected_nodes = [str(node) for node in nodes if context.transport.is_suspected(node)]
     if 2 * len(suspected_nodes) > len(nodes):

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from consentry.model.membership import RecoveryOverride, RosterChange, RosterView
+from consentry.model.membership import LostNodes, RecoveryOverride, RosterChange, RosterView
 from consentry.node.api.routing import Call, Router
 
 router = Router()
@@ -28,3 +28,11 @@ async def change_roster(call: Call, body: RosterChange) -> RosterView:
 async def end_recovery_wait(call: Call, body: RecoveryOverride) -> None:
     """Finish recovery without the unreachable nodes, void all approvals, and start a hold."""
     await call.context.ledger.end_recovery_wait(call.user.name, body.reason)
+
+
+@router.route(
+    "POST", "/v1/recovery/lost-nodes", roles=("admin",), needs_ledger=False, decides_outcome=False
+)
+async def declare_nodes_lost(call: Call, body: LostNodes) -> None:
+    """Finish recovery as if the given nodes had blank disks. All other nodes must answer."""
+    await call.context.ledger.declare_nodes_lost(body.indexes, call.user.name, body.reason)

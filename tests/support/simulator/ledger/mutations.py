@@ -1,13 +1,16 @@
 """Each entry removes one safety rule of the ledger."""
 
-from tests.support.simulator.ledger.scenarios import SCENARIOS
+from tests.support.simulator.ledger import restarts, scenarios
 from tests.support.simulator.mutation import Edit, Mutation
 
 _APPEND = "ledger.replica:Replica._append"
 _ACCEPT = "ledger.replica:Replica._accept"
 _COMMITS = "ledger.storage.group_commit:GroupCommit"
 _LEDGER = "ledger.replicated:ReplicatedLedger"
+_HANDOFFS = "ledger.replication.handoff:Handoffs"
 _RECOVERY = "ledger.replication.recovery:Recovery"
+
+SCENARIOS = scenarios.SCENARIOS | restarts.SCENARIOS
 
 _EDITS = {
     "guard_ignored": [Edit(_APPEND, "if operation.guard and", "if False and")],
@@ -109,6 +112,37 @@ _EDITS = {
     ],
     "blank_majority_recovers": [
         Edit(f"{_RECOVERY}._is_sufficient", "and initialized_count >= self._majority", "")
+    ],
+    "handoff_not_consumed": [
+        Edit(f"{_HANDOFFS}.consume_handoff", "entry.successor_key or boot_key", "boot_key")
+    ],
+    "late_handoff_accepted": [
+        Edit(
+            f"{_HANDOFFS}.handle_handoff", "page.cursor.boot_id != request.handoff.boot_id", "False"
+        )
+    ],
+    "votes_after_handoff": [
+        Edit(f"{_HANDOFFS}.send_handoff", "self._replica.is_active = False", "")
+    ],
+    "one_holder_suffices": [Edit(f"{_RECOVERY}._find_handoff", "if all(", "if any(")],
+    "handoff_without_votes": [
+        Edit(f"{_HANDOFFS}.send_handoff", "dict(self._replica.store.registers)", "{}")
+    ],
+    "handoff_without_records": [
+        Edit(f"{_HANDOFFS}.handle_handoff", "await self._clients[peer.node].pull()", "None"),
+        Edit(
+            f"{_HANDOFFS}.handle_handoff", "page.cursor.boot_id != request.handoff.boot_id", "False"
+        ),
+    ],
+    "declaration_outlasts_boots": [
+        Edit(
+            f"{_RECOVERY}._count_lost_nodes",
+            'get_record(f"{LOST_PREFIX}{states[0].boot_hash}")',
+            "get_last_record(LOST_PREFIX)",
+        )
+    ],
+    "declaration_counts_blank_disks": [
+        Edit(f"{_RECOVERY}._count_initialized", "is_initialized + sum", "1 + sum")
     ],
     "registers_not_recovered": [
         Edit(f"{_RECOVERY}._try_finish", "store.store_register(key, merged)", "pass")

@@ -62,13 +62,13 @@ async def verify_final_state(world, history):
     world.require(contents.count(contents[0]) == len(machines), "convergence", "replicas differ")
 
 
-async def run_schedule(seed):
+async def run_schedule(seed, injector_class=FaultInjector):
     world = World(seed, {"bank": (3, 5, 5, 3, 5, 5, 3, 1)[seed % 8]})
     random = world.random
     history = CheckedHistory(world.require)
     counts = Counter()
     await world.boot_all()
-    injector = FaultInjector(world, random.choice([30, 100, 400]))
+    injector = injector_class(world, random.choice([30, 100, 400]))
     mean_gap_seconds = random.choice([0.001, 0.01, 0.1])
     tasks = []
     for index in range(OPERATION_COUNT):

@@ -50,6 +50,7 @@ const KINDS = [
   "roster_change",
   "upgrade_finalizing",
   "upgrade_finalized",
+  "node_lost",
   "forced_recovery",
   "rollback_detected",
   "hold_confirmed",
