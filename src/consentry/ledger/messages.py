@@ -173,7 +173,7 @@ class Handoff(Struct, frozen=True):
 
 
 class LedgerHandOff(_LedgerRequest[None], frozen=True):
-    """Copy the log of the caller, which has stopped voting, and keep `handoff` for its next boot."""
+    """Copy the log of the caller, which no longer votes, and keep `handoff` for its next boot."""
 
     tag = "LedgerHandOff"
     handoff: Handoff

@@ -1,4 +1,4 @@
-"""`copy_running_database` beside a process that keeps writing, checkpointing and copying its WAL."""
+"""`copy_running_database` beside a process that writes, checkpoints and copies its WAL."""
 
 import asyncio
 import subprocess

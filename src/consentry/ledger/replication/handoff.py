@@ -57,7 +57,7 @@ class Handoffs:
         return ()
 
     async def _select_holders(self) -> tuple[NodeId, ...]:
-        """Return the first active peers that copy the log, if they form a majority with this node."""
+        """Return the first active peers that copy the log, if they complete a majority."""
         end_sequence = self._replica.store.commits.last_sequence
         request = LedgerNotify(Cursor(self._boot_id), end_sequence, [])
 
