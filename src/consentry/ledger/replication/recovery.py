@@ -243,6 +243,8 @@ class Recovery:
     def _start_history(self) -> None:
         """Start a history, unless an operator or another node of this cold start has done so."""
         history, boot_ids = self._history, set(self._list_boot_ids())
+        # Placeholders for lost nodes. With fewer ids, a late participant could be left behind.
+        boot_ids.update(f"{LOST_PREFIX}{node.index}" for node in self.get_unreached_nodes())
         if not self.has_waiver() and not boot_ids.issubset(history.get_state().boot_ids):
             self._store.store_records(history.create_records(boot_ids))
 

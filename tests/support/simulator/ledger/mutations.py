@@ -141,6 +141,9 @@ _EDITS = {
             "get_last_record(LOST_PREFIX)",
         )
     ],
+    "declaration_leaves_participant_behind": [
+        Edit(f"{_RECOVERY}._start_history", "in self.get_unreached_nodes()", "in ()")
+    ],
     "declaration_counts_blank_disks": [
         Edit(f"{_RECOVERY}._count_initialized", "is_initialized + sum", "1 + sum")
     ],

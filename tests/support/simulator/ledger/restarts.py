@@ -217,7 +217,25 @@ async def declare_lost_beside_blank_disk(seed):
     await scenario.finish()
 
 
+async def meet_returned_node_before_declarer(seed):
+    """Node 1 took part in the new history, and first hears of it from the node that was lost."""
+    scenario = await Scenario.start(seed, 3)
+    first, second, _ = scenario.machines
+    scenario.isolate(2)
+    scenario.delays = {(1, 0, LedgerListLog): HOLD_SECONDS}
+    first.crash()
+    first.boot()
+    await asyncio.sleep(1)
+    with contextlib.suppress(ConsentryError):
+        await declare_lost(first, 2)
+    scenario.isolate()
+    await asyncio.sleep(HOLD_SECONDS)
+    scenario.world.require(not second.replacement_count, "durability", "node 1 lost its ledger")
+    await scenario.finish()
+
+
 SCENARIOS = {
+    "declaration_leaves_participant_behind": meet_returned_node_before_declarer,
     "handoff_not_consumed": reuse_handoff_after_later_boot,
     "late_handoff_accepted": deliver_handoff_after_later_boot,
     "votes_after_handoff": vote_after_handoff,
