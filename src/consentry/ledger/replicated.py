@@ -358,7 +358,8 @@ class ReplicatedLedger:
         await self._proposer.complete_abandoned_decisions()
 
     def _list_log(self, peer: Peer, request: LedgerListLog) -> LogPage | Awaitable[LogPage]:
-        handoff = request.boot and self._handoffs.consume_handoff(peer.node, request.boot.key)
+        boot = request.boot
+        handoff = self._handoffs.consume_handoff(peer.node, boot.key) if boot else None
         page = self._log_server.list_log(request, handoff)
         # A recovering caller may be the only node that knows some other boot id.
         if request.boot is not None and request.boot_hash != self._store.boot_hash:

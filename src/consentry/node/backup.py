@@ -82,6 +82,7 @@ def copy_node_directory(source: Path, destination: Path) -> list[str]:
 def _copy_files(source: Path, destination: Path) -> bool:
     """Return whether the node in `source` is running."""
     excluded = [ABANDONED_DIRECTORY_NAME, CONFIG_FILE_NAME, ENGINE_DIRECTORY_NAME, LOCK_FILE_NAME]
+    excluded.append(f"*{INDEX_DIRECTORY_SUFFIX}")  # Key indexes, which a node builds again
 
     def copy_tree() -> None:
         ignore = shutil.ignore_patterns(*excluded)
