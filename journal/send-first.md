@@ -30,9 +30,13 @@ CPU-seconds of the second wave, on four cores of a shared machine. Each row is o
 |---|--:|--:|--:|--:|--:|--:|
 | 4797e96d | 97 | 41 | 28 | 2.9 | 7.9 | 132 |
 | Send first | 97 | 44 | 30 | 0 | 7.9 | 99 |
+| 4797e96d | 92 | 38 | 28 | 2.7 | 7.4 | 164 |
+| 4797e96d, never spreading requests over a member's nodes | 105 | 48 | 27 | 2.9 | 8.7 | 231 |
+| Send first | 105 | 47 | 32 | 0 | 9.2 | 121 |
 
 **The guess that estimators are a main cost is out of date.** They take 3% at this scale, and their pruning moves to the scanners.
-The first waves differ by noise: planners, which the patch does not touch, also differ by 25%. Larger scales were not measured. There a
+Both first waves were a quarter cheaper with the patch, but planners, which it does not touch, were 15 to 25% cheaper too.
+So that may be the machine's load. Larger scales were not measured. There a
 filtered input that gets stages wastes up to one scan task, which costs more than a sample.
 
 ## What the prototype lacks
