@@ -65,7 +65,7 @@ class Planners:
     ) -> Any:
         await lane.acquire(priority)
         try:
-            async with self._pool.acquire() as worker:
+            async with self._pool.acquire(is_short=True) as worker:
                 initial_cpu_seconds = worker.get_cpu_seconds()
                 reply = worker.call(function, arguments, result_type)
                 try:

@@ -103,7 +103,6 @@ class WorkerEngine:
         return {
             "planners": self._planners.quick_lane,
             "slow_planners": self._planners.slow_lane,
-            "estimators": self._scanners.estimators.slots,
             "scanners": self._scanners.pool.slots,
             "bulk_scans": self._scanners.bulk_slots,
             "link": self._server.link,

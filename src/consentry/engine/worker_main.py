@@ -32,7 +32,7 @@ from consentry.workers.linux import open_process_file
 _PLANNER_MEMORY_BYTES = 2 << 30
 # Nodes must answer pings and revocations however busy their workers are. The roles here have
 # short calls that other nodes time, so they come next.
-_NICENESS_BY_ROLE = {"sender": 0, "receiver": 3, "planner": 3, "estimator": 3, "task": 3}
+_NICENESS_BY_ROLE = {"sender": 0, "receiver": 3, "planner": 3, "task": 3}
 _DEFAULT_NICENESS = 5
 
 _CallBody = tuple[str, msgspec.Raw]

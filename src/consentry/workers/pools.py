@@ -12,6 +12,9 @@ from consentry.workers.handle import Worker
 
 _IDLE_RESIDENT_BYTES_MAX = 512 << 20
 _LARGE_IDLE_TIMEOUT_SECONDS = 20.0
+# What a new worker spends on page faults and empty caches. See journal/scan-processes.md.
+_START_CPU_SECONDS = 0.15
+_CHECK_INTERVAL_SECONDS = 0.05
 
 WorkerFactory = Callable[[], Awaitable[Worker]]
 
@@ -49,6 +52,10 @@ class ExclusivePool:
         self._idle: dict[Worker, asyncio.TimerHandle] = {}
         self._large_idle: dict[int, tuple[Worker, asyncio.TimerHandle]] = {}  # By memory limit
         self._prestart: asyncio.Task[None] | None = None
+        self._start_count = 0  # Of workers that `acquire` is creating
+        self._acquired: dict[Worker, float] = {}  # Each one's CPU time before its call
+        self._released_cpu_seconds = 0.0
+        self._waiters: dict[asyncio.Event, None] = {}  # For a warm worker, oldest first
 
     def prestart(self) -> None:
         """Start a worker in the background if the next `acquire` would have to."""
@@ -57,21 +64,60 @@ class ExclusivePool:
 
     @contextlib.asynccontextmanager
     async def acquire(
-        self, memory_bytes: int = 0, priority: Priority | None = None
+        self, memory_bytes: int = 0, priority: Priority | None = None, *, is_short: bool = False
     ) -> AsyncIterator[Worker]:
         """Yield a worker for a call that has reserved `memory_bytes`.
 
+        A call that `is_short` waits for a busy worker, until the calls ahead of it have used as
+        much CPU time as a new worker would cost.
+
         If the body fails or is cancelled, this returns only after the worker has exited.
         """
+        cpu_deadline = self._sum_cpu_seconds() + _START_CPU_SECONDS
         async with self._hold_slot(priority or Priority()):
             with self._reserve_memory(memory_bytes):
+                if is_short:
+                    await self._wait_for_idle_worker(cpu_deadline)
                 worker = self._take_large_worker(memory_bytes) or await self._take_worker()
+                self._acquired[worker] = worker.get_cpu_seconds()
                 try:
                     yield worker
                 except BaseException:
                     await worker.stop()
                     raise
+                finally:
+                    cpu_seconds = worker.get_cpu_seconds() - self._acquired.pop(worker)
+                    self._released_cpu_seconds += max(cpu_seconds, 0)
+                    for released in self._waiters:
+                        released.set()
             self._release(worker, memory_bytes)
+
+    def _sum_cpu_seconds(self) -> float:
+        """Return the CPU time of all calls so far. Wall time would add workers to a busy host."""
+        return self._released_cpu_seconds + sum(
+            max(worker.get_cpu_seconds() - initial_seconds, 0)
+            for worker, initial_seconds in self._acquired.items()
+        )
+
+    async def _wait_for_idle_worker(self, cpu_deadline: float) -> None:
+        """Also return if no worker is about to become idle, or at `cpu_deadline`."""
+        if self._prestart is not None and not self._idle:
+            await asyncio.shield(self._prestart)
+        is_working = bool(self._acquired)
+        self._waiters[released := asyncio.Event()] = None
+        try:
+            while not self._idle and (is_working or self._start_count):
+                if self._sum_cpu_seconds() >= cpu_deadline:
+                    return
+                released.clear()
+                try:
+                    async with asyncio.timeout(_CHECK_INTERVAL_SECONDS):
+                        await released.wait()
+                    is_working = bool(self._acquired)
+                except TimeoutError:  # A holder without a call waits for something else.
+                    is_working = any(worker.is_busy for worker in self._acquired)
+        finally:
+            del self._waiters[released]
 
     @contextlib.contextmanager
     def _reserve_memory(self, memory_bytes: int) -> Iterator[None]:
@@ -108,7 +154,11 @@ class ExclusivePool:
             timer.cancel()
             if worker.is_alive:
                 return worker
-        return await self._create_worker()
+        self._start_count += 1
+        try:
+            return await self._create_worker()
+        finally:
+            self._start_count -= 1
 
     async def _add_idle_worker(self) -> None:
         try:

@@ -18,7 +18,6 @@ _PING_DELAY_SECONDS = 0.5
 # In one system call, such as a read from a hung volume. Other roles sync large files.
 _BLOCKED_SECONDS_MAX = {
     "planner": 1.5,
-    "estimator": 1.5,
     "scanner": 1.5,
     "sender": 1.5,
     "receiver": 5.0,

@@ -13,6 +13,11 @@ class FakeWorker:
     resident_bytes: int = 0
     is_alive: bool = True
     is_demoted: bool = False
+    is_busy: bool = True
+    cpu_seconds: float = 0.0
+
+    def get_cpu_seconds(self):
+        return self.cpu_seconds
 
     def get_resident_bytes(self):
         return self.resident_bytes
@@ -75,5 +80,43 @@ def test_large_worker_is_not_kept_while_running_calls_need_its_memory():
         pool = create_pool()
         async with pool.acquire(8 * GIB):
             assert not (await run_call(pool, 4 * GIB, 3 * GIB)).is_alive
+
+    asyncio.run(run_calls())
+
+
+async def run_short_call(pool, cpu_seconds):
+    async with pool.acquire(is_short=True) as worker:
+        await asyncio.sleep(0)
+        worker.cpu_seconds += cpu_seconds
+    return worker
+
+
+@pytest.mark.parametrize(
+    ("cpu_seconds", "expected_worker_count"),
+    [pytest.param(0.01, 1, id="short_backlog"), pytest.param(0.05, 2, id="long_backlog")],
+)
+def test_short_calls_share_a_worker_until_their_backlog_costs_as_much_as_another(
+    cpu_seconds, expected_worker_count
+):
+    async def run_calls():
+        pool = create_pool()
+        workers = await asyncio.gather(*(run_short_call(pool, cpu_seconds) for _ in range(10)))
+        assert len(set(workers)) == expected_worker_count
+
+    asyncio.run(run_calls())
+
+
+@pytest.mark.parametrize(
+    ("cpu_seconds", "is_busy"),
+    [pytest.param(1.0, True, id="long_call"), pytest.param(0.0, False, id="holder_without_call")],
+)
+def test_short_call_gets_a_new_worker_if_the_holder_does_not_finish(cpu_seconds, is_busy):
+    async def run_calls():
+        pool = create_pool()
+        async with pool.acquire() as holder, asyncio.timeout(10):
+            call = asyncio.create_task(run_short_call(pool, 0))
+            await asyncio.sleep(0)
+            holder.cpu_seconds, holder.is_busy = cpu_seconds, is_busy
+            assert await call is not holder
 
     asyncio.run(run_calls())

@@ -51,10 +51,6 @@ class Scanners:
             ExclusivePool, idle_timeout_seconds=timeout_seconds, idle_bytes_max=_IDLE_BYTES_MAX
         )
         self.pool = create_pool(self._create_worker, count, is_preemptible=True)
-        # Each process loads the parts' bounds for itself, so few of them should estimate.
-        self.estimators = create_pool(
-            partial(self._create_worker, "estimator"), max(count // 2, 2), is_preemptible=True
-        )
         self.cache = ScanCache(config)
         # The kernel prefers small scans to these, including those of other nodes on the host.
         self._bulk_pool = create_pool(self._create_bulk_worker, count)
@@ -68,7 +64,7 @@ class Scanners:
         if sum(part.byte_count for part in scan.parts) < get_thresholds().estimated_bytes_min:
             return scan
         try:
-            async with self._acquire_worker(Priority(scan.requester), self.estimators) as worker:
+            async with self._acquire_worker(Priority(scan.requester)) as worker:
                 estimate = await worker.call(
                     "owner.scan.scanner:estimate_scan", (scan,), ScanEstimate
                 )
@@ -101,9 +97,9 @@ class Scanners:
             return None
         spec = replace(scan.spec, reduction=key_set)
         arguments = (replace(scan, spec=spec, parts=parts, estimate=None),)
-        pool = self._get_pool(is_bulk=source_bytes > _KEY_SOURCE_BYTES_MIN)
+        is_bulk = source_bytes > _KEY_SOURCE_BYTES_MIN
         try:
-            async with self._acquire_worker(Priority(scan.requester, cost), pool) as worker:
+            async with self._acquire_worker(Priority(scan.requester, cost), cost, is_bulk) as worker:
                 (keys,) = await worker.call(
                     "owner.scan.scanner:collect_keys", arguments, tuple[JoinKeys | None]
                 )
@@ -128,7 +124,7 @@ class Scanners:
         """
         key = compute_task_key(task, is_compressed)
         while (data := await self.cache.open_output(key)) is None:
-            async with self._acquire_worker(priority, self._get_pool(is_bulk)) as worker:
+            async with self._acquire_worker(priority, task.cost, is_bulk) as worker:
                 if not self.cache.is_available(key, is_bulk):
                     output = await self._start_task(worker, task, key, is_bulk, is_compressed)
                     while not output.is_last:
@@ -170,20 +166,20 @@ class Scanners:
                 self.cache.add_output(key, task, output.data)
         return output
 
-    def _get_pool(self, is_bulk: bool) -> ExclusivePool:
-        return self._bulk_pool if is_bulk else self.pool
-
     async def _count_rows(self, scan: Scan, priority: Priority) -> int:
-        async with self._acquire_worker(priority) as worker:
+        async with self._acquire_worker(priority, priority.size) as worker:
             return await worker.call("owner.scan.scanner:count_rows", (scan,), int)
 
     @contextlib.asynccontextmanager
     async def _acquire_worker(
-        self, priority: Priority, pool: ExclusivePool | None = None
+        self, priority: Priority, cost: float = 0, is_bulk: bool = False
     ) -> AsyncIterator[Worker]:
+        """`cost` is that of the call, in bytes filtered."""
+        pool = self._bulk_pool if is_bulk else self.pool
+        is_short = cost < get_thresholds().scan_task_cost / 2
         async with contextlib.AsyncExitStack() as stack:
             stack.callback(self._limit_bulk_scans)
-            worker = await stack.enter_async_context((pool or self.pool).acquire(priority=priority))
+            worker = await stack.enter_async_context(pool.acquire(0, priority, is_short=is_short))
             self._limit_bulk_scans()
             activity = Activity(
                 requester=priority.requester,
@@ -215,9 +211,9 @@ class Scanners:
         worker.move_to_background()
         return worker
 
-    async def _create_worker(self, role: str = "scanner") -> Worker:
+    async def _create_worker(self) -> Worker:
         self._spawner.check_sandbox()
-        worker = await self._spawner.spawn(role)
+        worker = await self._spawner.spawn("scanner")
         directory = str(self._spawner.create_spill_directory(worker))
         # The other half is for what DuckDB does not account for, such as the exported batches.
         arguments = (self._member, directory, self._config.scanner_memory_bytes // 2)
