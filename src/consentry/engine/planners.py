@@ -16,6 +16,7 @@ _CALL_COUNT_PER_REQUESTER_MIN = 8  # Admitted past that count, up to twice the c
 # CPU time, so that a pause or an overload does not make a contract invalid.
 _CPU_SECONDS_MAX = 20
 _QUICK_CPU_SECONDS_MAX = 0.2
+_PLAN_CPU_SECONDS = 0.04  # Of a typical call
 _CHECK_INTERVAL_SECONDS = 0.05
 
 
@@ -65,7 +66,7 @@ class Planners:
     ) -> Any:
         await lane.acquire(priority)
         try:
-            async with self._pool.acquire(is_short=True) as worker:
+            async with self._pool.acquire(cpu_seconds=_PLAN_CPU_SECONDS) as worker:
                 initial_cpu_seconds = worker.get_cpu_seconds()
                 reply = worker.call(function, arguments, result_type)
                 try:

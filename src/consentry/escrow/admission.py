@@ -20,6 +20,7 @@ RETAINED_BYTES = 3 << 30
 _JOB_MEMORY_BYTES_MIN = 1 << 30
 _SMALL_ATTEMPT_COUNT = 64  # Each has a connection and a file per owner
 _STAGED_BYTES_PER_MEMORY_BYTE = 4
+_UNCOUNTED_BYTES_MAX = 1 << 20
 _LARGE_JOB_LOAD = 4  # In small jobs
 _SLOT_BYTES_MIN = 128 << 20
 # Once a job or task has held memory for this long, other runs may use the spare memory.
@@ -48,6 +49,7 @@ class Reservation:
         self._admission = admission
         self._priority = priority
         self._weights: dict[PrioritySemaphore, int] = {}
+        self._disk_lock = asyncio.Lock()
 
     async def admit_attempt(self) -> None:
         """Call this before the permits are requested."""
@@ -59,17 +61,25 @@ class Reservation:
             await wait_for_first(self._acquire(queue, 1, "admission_queue") for queue in queues)
         enter_phase("permits")
 
-    async def reserve_disk(self, input_bytes: int) -> None:
-        """Wait until inputs of this expected Arrow size may be staged. Small ones never wait."""
+    async def reserve_disk(self, input_bytes: int, staged_bytes: int = 0) -> None:
+        """Wait until inputs of this expected Arrow size may be staged. Small ones never wait.
+
+        `staged_bytes` of them have arrived already. Concurrent calls can only raise the share.
+        """
         admission = self._admission
-        if input_bytes > admission.small_input_bytes:
-            self.is_large, self._priority.size = True, input_bytes
-            self._release(admission.attempts)
-            self._release(admission.spare_attempts)
-            # No single job fills the queue's capacity, so a smaller one can always overtake it.
-            weight = min(input_bytes, admission.disk.capacity // 2)
-            await self._acquire(admission.disk, weight, "disk_queue")
-            enter_phase("transfer")
+        # No single job fills the queue's capacity, so a smaller one can always overtake it.
+        weight = min(input_bytes, admission.disk.capacity // 2)
+        async with self._disk_lock:
+            if input_bytes <= admission.small_input_bytes:
+                return
+            self.is_large, self._priority.size = True, max(input_bytes, self._priority.size)
+            # Otherwise only the number of attempts bounds the rows of the jobs that wait here.
+            if staged_bytes <= _UNCOUNTED_BYTES_MAX:
+                self._release_attempt()
+            if weight > self._weights.get(admission.disk, 0):
+                await self._acquire(admission.disk, weight, "disk_queue")
+                enter_phase("transfer")
+            self._release_attempt()
 
     async def reserve_memory(self, staged_bytes: int) -> int:
         """Return the memory limit of a job whose complete inputs have this Arrow size."""
@@ -122,6 +132,10 @@ class Reservation:
         enter_phase(phase)
         await queue.acquire(self._priority, weight, self._weights.pop(queue, 0))
         self._weights[queue] = weight
+
+    def _release_attempt(self) -> None:
+        self._release(self._admission.attempts)
+        self._release(self._admission.spare_attempts)
 
     def _release(self, queue: PrioritySemaphore) -> None:
         if queue in self._weights:

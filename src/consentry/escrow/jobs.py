@@ -145,8 +145,7 @@ class Jobs:
         graph = create_graph((reuse or execution.plan).plan, flows, execution.constraints)
         verify_graph(graph, flows, execution.constraints)
 
-        async def admit_inputs(byte_count: int) -> None:
-            await reservation.reserve_disk(byte_count)
+        async def announce_inputs(byte_count: int) -> None:
             if byte_count >= _PLACEMENT_BYTES_MIN or (layout is not None and layout.graph.stages):
                 await history.record_placement()
 
@@ -163,7 +162,12 @@ class Jobs:
             # The audit trail needs the contract behind a release, even if no result follows.
             await history.append_records([self._contracts.create_record(execution.entry)])
         fetcher = InputFetcher(
-            resources, self._key_sender, execution, admission.partition_bytes, admit_inputs
+            resources,
+            self._key_sender,
+            execution,
+            admission.partition_bytes,
+            reservation,
+            announce_inputs,
         )
         try:
             layout = await wait_for_first([fetch_inputs(), sessions.watch_approvers(execution)])

@@ -59,11 +59,11 @@ class PreemptibleSlots:
         self._timer: asyncio.TimerHandle | None = None
 
     @asynccontextmanager
-    async def hold(self, priority: Priority) -> AsyncIterator[None]:
+    async def hold(self, priority: Priority, *, cost: float = 1) -> AsyncIterator[None]:
         """May cancel the body, and then raises `PreemptedError`."""
         call = _Call(priority.requester)
         try:
-            await self._acquire_slot(call, priority)
+            await self._acquire_slot(call, priority, cost)
             call.started_at = asyncio.get_running_loop().time()
             async with allow_interruption() as self._holders[call]:
                 yield
@@ -71,12 +71,12 @@ class PreemptibleSlots:
             self._holders.pop(call, None)
             self._release_slot(call)
 
-    async def _acquire_slot(self, call: _Call, priority: Priority) -> None:
+    async def _acquire_slot(self, call: _Call, priority: Priority, cost: float) -> None:
         self._schedule_check()
         with suppress(_SlotTransferredError):
             try:
                 async with allow_interruption() as self._waiters[call]:
-                    await self._slots.acquire(priority)
+                    await self._slots.acquire(priority, cost=cost)
                     call.shares.append(priority)
             finally:
                 self._waiters.pop(call, None)

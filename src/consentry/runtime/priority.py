@@ -13,8 +13,7 @@ from consentry.model.errors import OverloadedError
 
 _QUEUE_SIZE_PER_REQUESTER = 1024
 _QUEUE_SIZE_PER_MEMBER = 4096  # A member can name any number of analysts
-_TURN_COUNT = 8
-_OLDEST_TURN, _REQUESTER_TURN = 7, 3
+_ORDERED_COST_FACTOR = 3  # After a waiter that is admitted out of order, times its cost
 
 _current_requester = ContextVar("requester", default="")
 
@@ -50,6 +49,7 @@ class Priority:
 class _Waiter:
     priority: Priority
     weight: int
+    cost: float
     admitted: asyncio.Future[None]
 
 
@@ -58,7 +58,7 @@ class PrioritySemaphore:
 
     Of every eight waiters that it admits, one is the oldest run, so that none starves. Another is
     the smallest run of the member and analyst that were admitted least recently, so that a flood of
-    small runs crowds out nobody.
+    small runs crowds out nobody. If costs differ, these are eighths of the admitted cost.
 
     The `exempt_count` largest shares of other requesters do not count against a request. So the
     long jobs of that many requesters cannot make the others wait, and at most `exempt_count + 1`
@@ -72,6 +72,8 @@ class PrioritySemaphore:
         self._shares: Counter[str] = Counter()  # By requester
         self._waiters: list[_Waiter] = []
         self._turn = 0
+        self._ordered_cost: float = _ORDERED_COST_FACTOR  # To admit before the next exception
+        self._is_oldest_next = False  # Of the two exceptions
         self._last_turns: dict[str, int] = {}  # By member and by requester, while any run waits
 
     @property
@@ -83,24 +85,29 @@ class PrioritySemaphore:
         return len(self._waiters)
 
     @asynccontextmanager
-    async def hold(self, priority: Priority, weight: int = 1) -> AsyncIterator[None]:
-        await self.acquire(priority, weight)
+    async def hold(
+        self, priority: Priority, weight: int = 1, *, cost: float = 1
+    ) -> AsyncIterator[None]:
+        await self.acquire(priority, weight, cost=cost)
         try:
             yield
         finally:
             self.release(priority, weight)
 
-    async def acquire(self, priority: Priority, weight: int = 1, released_weight: int = 0) -> None:
+    async def acquire(
+        self, priority: Priority, weight: int = 1, released_weight: int = 0, *, cost: float = 1
+    ) -> None:
         """Wait for `weight`, or raise `OverloadedError` if the requester's queue is full.
 
         `released_weight` is returned first in any case, but after this request has joined the
-        queue. A run that keeps the best rank therefore keeps its share.
+        queue. A run that keeps the best rank therefore keeps its share. `cost` is the expected
+        duration of the hold, as a multiple of the shortest.
         """
         loop = asyncio.get_running_loop()
         if not self._waiters and not released_weight and self._has_capacity(priority, weight):
             self._shares[priority.requester] += weight
             return
-        waiter, started_at = _Waiter(priority, weight, loop.create_future()), loop.time()
+        waiter, started_at = _Waiter(priority, weight, cost, loop.create_future()), loop.time()
         try:
             self._check_queue_size(priority)
             self._waiters.append(waiter)
@@ -122,6 +129,11 @@ class PrioritySemaphore:
             self._waiters.remove(waiter)
             self._shares[waiter.priority.requester] += waiter.weight
             self._turn += 1
+            if self._ordered_cost > 0:
+                self._ordered_cost -= waiter.cost
+            else:
+                self._ordered_cost = _ORDERED_COST_FACTOR * waiter.cost
+                self._is_oldest_next = not self._is_oldest_next
             for name in (waiter.priority.member, waiter.priority.requester):
                 self._last_turns[name] = self._turn
             waiter.admitted.set_result(None)
@@ -147,16 +159,12 @@ class PrioritySemaphore:
         return None
 
     def _get_ranking(self) -> Callable[[Priority], tuple[float, ...]]:
-        turn, last_turns = self._turn % _TURN_COUNT, self._last_turns
-        if turn == _OLDEST_TURN:
+        if self._ordered_cost > 0:
+            return lambda item: (item.size, item.arrival_index)
+        if self._is_oldest_next:
             return lambda item: (item.arrival_index,)
-        if turn == _REQUESTER_TURN:
-            return lambda item: (
-                last_turns.get(item.member, 0),
-                last_turns.get(item.requester, 0),
-                item.size,
-            )
-        return lambda item: (item.size, item.arrival_index)
+        turns = self._last_turns
+        return lambda item: (turns.get(item.member, 0), turns.get(item.requester, 0), item.size)
 
     def _has_capacity(self, priority: Priority, weight: int) -> bool:
         shares = self._shares

@@ -14,6 +14,8 @@ _IDLE_RESIDENT_BYTES_MAX = 512 << 20
 _LARGE_IDLE_TIMEOUT_SECONDS = 20.0
 # What a new worker spends on page faults and empty caches. See journal/scan-processes.md.
 _START_CPU_SECONDS = 0.15
+_SHORT_CALL_CPU_SECONDS = 0.05
+_CALL_CPU_SECONDS_MIN = 0.0125
 _CHECK_INTERVAL_SECONDS = 0.05
 
 WorkerFactory = Callable[[], Awaitable[Worker]]
@@ -64,19 +66,23 @@ class ExclusivePool:
 
     @contextlib.asynccontextmanager
     async def acquire(
-        self, memory_bytes: int = 0, priority: Priority | None = None, *, is_short: bool = False
+        self,
+        memory_bytes: int = 0,
+        priority: Priority | None = None,
+        cpu_seconds: float | None = None,
     ) -> AsyncIterator[Worker]:
         """Yield a worker for a call that has reserved `memory_bytes`.
 
-        A call that `is_short` waits for a busy worker, until the calls ahead of it have used as
-        much CPU time as a new worker would cost.
+        `cpu_seconds` is the call's expected CPU time. A short call waits for a busy worker, until
+        the calls ahead of it have used as much CPU time as a new worker would cost.
 
         If the body fails or is cancelled, this returns only after the worker has exited.
         """
         cpu_deadline = self._sum_cpu_seconds() + _START_CPU_SECONDS
-        async with self._hold_slot(priority or Priority()):
+        cost = max((cpu_seconds or 0) / _CALL_CPU_SECONDS_MIN, 1)
+        async with self._hold_slot(priority or Priority(), cost=cost):
             with self._reserve_memory(memory_bytes):
-                if is_short:
+                if cpu_seconds is not None and cpu_seconds < _SHORT_CALL_CPU_SECONDS:
                     await self._wait_for_idle_worker(cpu_deadline)
                 worker = self._take_large_worker(memory_bytes) or await self._take_worker()
                 self._acquired[worker] = worker.get_cpu_seconds()
@@ -86,8 +92,8 @@ class ExclusivePool:
                     await worker.stop()
                     raise
                 finally:
-                    cpu_seconds = worker.get_cpu_seconds() - self._acquired.pop(worker)
-                    self._released_cpu_seconds += max(cpu_seconds, 0)
+                    used_seconds = worker.get_cpu_seconds() - self._acquired.pop(worker)
+                    self._released_cpu_seconds += max(used_seconds, 0)
                     for released in self._waiters:
                         released.set()
             self._release(worker, memory_bytes)

@@ -141,3 +141,32 @@ def test_large_job_gets_twice_its_estimate_only_if_it_is_alone():
             assert await second.reserve_memory(GIB // 2) == 2 * GIB
 
     asyncio.run(run())
+
+
+def test_jobs_that_wait_for_disk_with_staged_rows_keep_their_attempt_slots():
+    async def run():
+        admission = Admission(LIMITS)
+        with ExitStack() as stack:
+
+            async def stage_inputs():
+                reservation = stack.enter_context(admission.create_reservation("a"))
+                await reservation.admit_attempt()
+                await reservation.reserve_disk(32 * GIB, staged_bytes=GIB // 8)
+
+            jobs = [asyncio.create_task(stage_inputs()) for _ in range(100)]
+            await run_ready_tasks()
+            assert sum(job.done() for job in jobs) == 2
+            assert (admission.disk.waiter_count, admission.attempts.waiter_count) == (64, 34)
+
+    asyncio.run(run())
+
+
+def test_concurrent_reservations_of_one_job_leave_it_the_largest_share():
+    async def run():
+        admission = Admission(LIMITS)
+        with admission.create_reservation("a") as reservation:
+            await asyncio.gather(*(reservation.reserve_disk(n * GIB) for n in (2, 8, 4)))
+            assert admission.disk.used_weight == 8 * GIB
+        assert admission.disk.used_weight == 0
+
+    asyncio.run(run())

@@ -4,14 +4,14 @@ from consentry.model.errors import OverloadedError
 from consentry.runtime.priority import Priority, PrioritySemaphore
 
 
-def list_admission_order(priorities, on_admission=lambda index: None):
+def list_admission_order(priorities, on_admission=lambda index: None, get_cost=lambda _: 1):
     """Queue one waiter per priority behind a holder, and return their indexes as admitted."""
 
     async def run():
         semaphore, order = PrioritySemaphore(1), []
 
         async def run_job(index):
-            async with semaphore.hold(priorities[index]):
+            async with semaphore.hold(priorities[index], cost=get_cost(priorities[index])):
                 order.append(index)
                 on_admission(index)
 
@@ -41,6 +41,13 @@ def test_run_that_outgrows_its_estimate_is_demoted_while_it_waits():
 def test_oldest_run_is_admitted_within_eight_turns():
     priorities = [Priority("a/x", 1e9), *(Priority("a/x", 1) for _ in range(50))]
     assert list_admission_order(priorities).index(0) < 8
+
+
+def test_long_tasks_of_the_oldest_run_get_an_eighth_of_the_cost():
+    oldest = Priority("a/x", 1e9)
+    priorities = [*[oldest] * 20, *(Priority("a/x", 1) for _ in range(340))]
+    order = list_admission_order(priorities, get_cost=lambda item: 10 if item is oldest else 1)
+    assert sum(index < 20 for index in order[:350]) == 10
 
 
 def test_flood_of_small_runs_crowds_out_neither_a_colleague_nor_another_member():

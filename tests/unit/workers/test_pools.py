@@ -85,7 +85,7 @@ def test_large_worker_is_not_kept_while_running_calls_need_its_memory():
 
 
 async def run_short_call(pool, cpu_seconds):
-    async with pool.acquire(is_short=True) as worker:
+    async with pool.acquire(cpu_seconds=0.01) as worker:
         await asyncio.sleep(0)
         worker.cpu_seconds += cpu_seconds
     return worker

@@ -8,6 +8,7 @@ from functools import partial
 from consentry.consent.messages import InputRequest, ReleaseRequest
 from consentry.consent.permits.attempts import MemberUnavailableError
 from consentry.consent.resources import Resources
+from consentry.escrow.admission import Reservation
 from consentry.escrow.attempts import Execution
 from consentry.escrow.fetch.encrypted_requests import encrypt_request, prefetch_request_keys
 from consentry.escrow.fetch.join_keys import KeySender, KeySet
@@ -77,10 +78,12 @@ class InputFetcher:
         key_sender: KeySender,
         execution: Execution,
         large_bytes: int,
-        admit_inputs: Callable[[int], Awaitable[None]],
+        reservation: Reservation,
+        announce_inputs: Callable[[int], Awaitable[None]],
     ) -> None:
-        """Inputs that may exceed `large_bytes` wait for all owners, and for `admit_inputs`."""
-        self._admit_inputs = admit_inputs
+        """Inputs that may exceed `large_bytes` wait for all owners, and for `announce_inputs`."""
+        self._reservation = reservation
+        self._announce_inputs = announce_inputs
         self.execution = execution
         self._resources = resources
         self._key_sender = key_sender
@@ -90,6 +93,7 @@ class InputFetcher:
         self._follows_key_check = False
         self._round_index = 0
         self._estimated_bytes = 0
+        self._unannounced_bytes = 0
         self._pending: list[OwnerEstimate] = []  # Estimated, and not pulled yet
         # By owner, then by fragment name, round and first part
         self._parts: dict[str, dict[tuple[str, int, int], SpooledInput]] = {
@@ -151,7 +155,8 @@ class InputFetcher:
         total_bytes = self.sum_fragment_bytes().total()
         large = [rest for item in self.list_pending() if (rest := item.omit_inputs(omitted)).inputs]
         self._pending = []
-        await self._admit_inputs(total_bytes)
+        await self._reservation.reserve_disk(total_bytes, self._unannounced_bytes)
+        await self._announce_inputs(total_bytes)
         await gather_or_cancel(
             self._pull_part_ranges(item, get_stream_count_max(item.byte_count, total_bytes))
             for item in large
@@ -176,6 +181,8 @@ class InputFetcher:
             if answer.byte_count > byte_count_max and await self._may_be_large():
                 self._pending.append(answer)
             else:
+                expected_bytes = self._estimated_bytes + self._unannounced_bytes
+                await self._reservation.reserve_disk(expected_bytes, self._unannounced_bytes)
                 await self._pull_part_ranges(answer, self._count_nodes(owner))
 
     async def _may_be_large(self) -> bool:
@@ -254,6 +261,7 @@ class InputFetcher:
         )
         for item, part in zip(inputs, stream.parts, strict=False):
             self._parts[owner][item.fragment_name, self._round_index, item.part_range.start] = part
+            self._unannounced_bytes += 0 if unannounced_bytes_max is None else part.byte_count
         return stream.estimates
 
     def _count_nodes(self, owner: str) -> int:

@@ -33,6 +33,8 @@ from consentry.workers.supervisor import Activity, Supervisor, format_size
 
 _IDLE_BYTES_MAX = 640 << 20  # With the libraries. A new worker would fault the same pages in again
 _LONG_TASK_THREAD_COUNT = 4
+_COST_PER_CPU_SECOND = 1 << 30
+_EXPECTED_CPU_SECONDS_MAX = 1.0  # Bounds the wait of the other runs that are served out of order
 _KEY_SOURCE_BYTES_MIN = 16 << 20  # An estimate below this can ignore the row filter
 _KEY_SOURCE_BYTES_MAX = 64 << 20  # More rows would have too many keys
 _CHEAP_KEY_SCAN_COST = 256 << 20  # Worth spending to release fewer rows, however few bytes that is
@@ -99,7 +101,9 @@ class Scanners:
         arguments = (replace(scan, spec=spec, parts=parts, estimate=None),)
         is_bulk = source_bytes > _KEY_SOURCE_BYTES_MIN
         try:
-            async with self._acquire_worker(Priority(scan.requester, cost), cost, is_bulk) as worker:
+            async with self._acquire_worker(
+                Priority(scan.requester, cost), cost, is_bulk
+            ) as worker:
                 (keys,) = await worker.call(
                     "owner.scan.scanner:collect_keys", arguments, tuple[JoinKeys | None]
                 )
@@ -176,10 +180,10 @@ class Scanners:
     ) -> AsyncIterator[Worker]:
         """`cost` is that of the call, in bytes filtered."""
         pool = self._bulk_pool if is_bulk else self.pool
-        is_short = cost < get_thresholds().scan_task_cost / 2
+        cpu_seconds = min(cost / _COST_PER_CPU_SECOND, _EXPECTED_CPU_SECONDS_MAX)
         async with contextlib.AsyncExitStack() as stack:
             stack.callback(self._limit_bulk_scans)
-            worker = await stack.enter_async_context(pool.acquire(0, priority, is_short=is_short))
+            worker = await stack.enter_async_context(pool.acquire(0, priority, cpu_seconds))
             self._limit_bulk_scans()
             activity = Activity(
                 requester=priority.requester,
