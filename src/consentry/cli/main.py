@@ -22,6 +22,7 @@ COMMANDS = {
     "run": ("runs:run", "Propose a contract, wait, and print or save the result."),
     "sql": ("sql:sql", "Run SQL without a contract file, or open a prompt."),
     "start": ("runs:start", "Start another run of a contract."),
+    "schedule": ("schedule:schedule", "List or stop the schedules of standing contracts."),
     "status": ("runs:status", "Show the state of a run."),
     "rerun": ("runs:rerun", "Repeat an earlier run, optionally with other parameters."),
     "fetch": ("runs:fetch", "Print or save the result of a run."),

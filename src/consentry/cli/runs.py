@@ -114,9 +114,11 @@ def submit(contract: Path, parameters: dict[str, str], idempotency_key: str | No
 @click.command(cls=Command)
 @click.argument("contract_id")
 @_key_option
-def start(contract_id: str, idempotency_key: str | None) -> None:
-    """Start another run of CONTRACT_ID, within its max_runs."""
-    _print_new_run(connect().start_run(contract_id, idempotency_key).status)
+@parameter_option
+def start(contract_id: str, parameters: dict[str, str], idempotency_key: str | None) -> None:
+    """Start another run of CONTRACT_ID, within its max_runs and its run_parameters."""
+    values = load_values(parameters)
+    _print_new_run(connect().start_run(contract_id, idempotency_key, parameters=values).status)
 
 
 @click.command(cls=Command)
@@ -140,18 +142,21 @@ def run(
 @click.command(cls=Command)
 @click.argument("run_id")
 @parameter_option
+@click.option("--without", multiple=True, metavar="MEMBER", help="Leave out this member's data.")
 @_key_option
 @output_option
 @timeout_option(None)
 def rerun(
     run_id: str,
+    without: tuple[str, ...],
     parameters: dict[str, str],
     idempotency_key: str | None,
     output: Path | None,
     timeout_seconds: float | None,
 ) -> None:
     """Like `run`, with a copy of the contract of RUN_ID."""
-    new_run = connect().rerun(run_id, load_values(parameters), idempotency_key)
+    members = [name for text in without for name in text.split(",")]
+    new_run = connect().rerun(run_id, load_values(parameters), idempotency_key, without=members)
     follow_run(new_run, output, timeout_seconds)
 
 
@@ -321,6 +326,10 @@ def _wait_with_progress(pending_run: "Run", deadline: "Deadline") -> None:
 def _describe_progress(run_status: "RunStatus") -> str:
     members = run_status.describe_wait()
     if run_status.state == "pending_approval":
+        if {"window", "complete_through", "quota"}.issuperset(
+            run_status.wait_reasons.values() or [""]
+        ):
+            return f"Waiting for {members}"
         return f"Waiting for approval{members and ' by '}{members}"
     escrow = f" in escrow {run_status.escrow}" if run_status.escrow else ""
     return f"Running{escrow}{members and ', waiting for '}{members}"

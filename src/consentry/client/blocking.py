@@ -1,7 +1,8 @@
 """The blocking, thread-safe client."""
 
 import weakref
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Generator
+from contextlib import closing
 from functools import wraps
 from typing import Any, Concatenate, Self
 
@@ -44,6 +45,10 @@ class Run(BlockingWrapper):
     @property
     def state(self) -> RunState:
         return self._target.state
+
+    @property
+    def parameters(self) -> dict[str, Any]:
+        return self._target.parameters
 
     get_status = wrap_coroutine(AsyncRun.get_status)
     wait = wrap_coroutine(AsyncRun.wait)
@@ -90,6 +95,16 @@ class Client(BlockingWrapper):
         runs = self._loop_thread.run(self._target.list_runs(limit, search))
         return Listing((Run(self, run) for run in runs), runs.unavailable_members)
 
+    def iter_runs(
+        self, contract_id: str, after: str | None = None, timeout_seconds: float | None = None
+    ) -> Generator[Run]:
+        """Yield each run of a contract once, in order. See `AsyncClient.iter_runs`."""
+        with closing(self._iter_runs(contract_id, after, timeout_seconds)) as runs:
+            yield from (Run(self, run) for run in runs)
+
+    _iter_runs = wrap_iterator(AsyncClient.iter_runs, read_ahead=1)
+    list_schedules = wrap_coroutine(AsyncClient.list_schedules)
+    stop_schedule = wrap_coroutine(AsyncClient.stop_schedule)
     list_catalogs = wrap_coroutine(AsyncClient.list_catalogs)
     explain = wrap_coroutine(AsyncClient.explain)
     submit = _wrap_run(AsyncClient.submit)

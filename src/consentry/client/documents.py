@@ -1,14 +1,16 @@
 """Converts the forms in which users pass contracts and policies to request bodies."""
 
 import os
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
 
 import msgspec
 
 from consentry.contracts.drafts import draft_to_document, load_draft, parse_draft
+from consentry.contracts.parameters import add_type_tags, create_parameters, get_python_value
 from consentry.contracts.repetition import format_compact_draft
+from consentry.model.conversion import suggest_name
 from consentry.model.documents import DOCUMENT_BYTES_MAX, VALUE_COUNT_MAX, load_document, reraise_as
 from consentry.model.errors import (
     ConflictError,
@@ -69,6 +71,33 @@ def encode_contract(contract: Contract | Document) -> bytes:
     except InvalidRequestError:  # JSON's quotes and type tags exceed a limit that the draft meets.
         return format_compact_draft(draft).encode()
     return content
+
+
+def encode_run_request(values: Mapping[str, Any]) -> bytes:
+    """Return the body of a request that starts a run with `values`."""
+    converted = {name: _convert_array(name, value) for name, value in values.items()}
+    tagged = {
+        item.name: add_type_tags(get_python_value(item)) for item in create_parameters(converted)
+    }
+    return msgspec.json.encode({"parameters": tagged})
+
+
+def remove_members(draft: Contract, members: Collection[str]) -> Contract:
+    """Return `draft` without `members` among its owners, approvers and escrows."""
+    parties = {"owners": draft.owners, "approvers": draft.approvers, "escrows": draft.escrows}
+    known = [name for names in parties.values() for name in names]
+    if unknown := [name for name in members if name not in known]:
+        raise InvalidContractError(
+            f"without: {unknown[0]!r} is not an owner, approver or listed escrow of the contract; "
+            f"{suggest_name(unknown[0], known)}"
+        )
+    remaining = {
+        field: tuple(name for name in names if name not in members)
+        for field, names in parties.items()
+    }
+    if not remaining["owners"]:
+        raise InvalidContractError("without: the contract would have no owner")
+    return msgspec.structs.replace(draft, **remaining)
 
 
 def replace_parameters(contract: Contract | Document, values: Mapping[str, Any]) -> Contract:

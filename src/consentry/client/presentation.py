@@ -13,6 +13,11 @@ def describe_status(status: RunStatus) -> dict[str, str]:
         "Contract": status.contract_id,
         "Requester": status.requester,
         "State": "ready, but no longer available" if status.fetch_refusal else status.state,
+        "Window": " to ".join(
+            f"{status.parameters[name]['timestamp'].replace('T', ' ')} UTC"
+            for name in ("window_start", "window_end")
+            if status.child_contract_id and _is_timestamp(status.parameters.get(name))
+        ),
         "Waiting for": status.describe_wait(),
         "Reason": refusal.reason,
         "Cancelled at" if status.reason == "cancelled" else "Refused by": refusal.member,
@@ -32,6 +37,10 @@ def describe_status(status: RunStatus) -> dict[str, str]:
         ),
     }
     return {label: str(value) for label, value in fields.items() if value}
+
+
+def _is_timestamp(value: object) -> bool:
+    return isinstance(value, dict) and "timestamp" in value
 
 
 def draw_flows(flows: Sequence[Flow], escrows: Sequence[str], recipients: Sequence[str]) -> str:

@@ -4,8 +4,17 @@ import secrets
 from collections.abc import AsyncGenerator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
+from msgspec import Struct
+
 from consentry.client import results
-from consentry.client.documents import Contract, Document, encode_contract, replace_parameters
+from consentry.client.documents import (
+    Contract,
+    Document,
+    encode_contract,
+    encode_run_request,
+    remove_members,
+    replace_parameters,
+)
 from consentry.client.endpoint import Endpoint
 from consentry.client.notebook import Explanation, RunStatus
 from consentry.client.session import ClientBase, Deadline, Listing, Session, quote
@@ -13,10 +22,15 @@ from consentry.contracts.parameters import resolve_type_tags
 from consentry.model.errors import NotFoundError, PermissionDeniedError
 from consentry.model.membership import RosterView
 from consentry.wire.storage import Catalog
-from consentry.wire.views import RunState
+from consentry.wire.views import RunState, ScheduleInfo
 
 if TYPE_CHECKING:
     import pyarrow
+
+
+class _RunSequence(Struct, frozen=True):
+    items: list[RunStatus]
+    is_complete: bool
 
 
 class AsyncRun:
@@ -41,6 +55,11 @@ class AsyncRun:
     @property
     def state(self) -> RunState:
         return self.status.state
+
+    @property
+    def parameters(self) -> dict[str, Any]:
+        """The run's values, such as `window_start` and `window_end`. See `RunStatus.parameters`."""
+        return {name: resolve_type_tags(value) for name, value in self.status.parameters.items()}
 
     async def get_status(self) -> RunStatus:
         """`fetch_refusal` is set once a revocation, an expiry or a policy stops fetches."""
@@ -135,10 +154,53 @@ class RunMethods(ClientBase):
         contract_id: str,
         idempotency_key: str | None = None,
         timeout_seconds: float | None = None,
+        *,
+        parameters: Mapping[str, Any] | None = None,
     ) -> AsyncRun:
-        """Start another run of a contract, within its `max_runs`."""
+        """Start another run of a contract, within its `max_runs`.
+
+        `parameters` outside its `run_parameters` raise `InvalidContractError`.
+        """
         path = f"/v1/contracts/{quote(contract_id)}/runs"
-        return await self._create_run(path, None, idempotency_key, timeout_seconds)
+        content = encode_run_request(parameters) if parameters else None
+        return await self._create_run(path, content, idempotency_key, timeout_seconds)
+
+    async def iter_runs(
+        self, contract_id: str, after: str | None = None, timeout_seconds: float | None = None
+    ) -> AsyncGenerator[AsyncRun]:
+        """Yield each run of a contract once, in order, from the one that follows the run `after`.
+
+        A run may still be unfinished. The iteration ends with the contract or its schedule, and
+        raises `TimeoutError` if no further run starts within `timeout_seconds`.
+        """
+        path = f"/v1/contracts/{quote(contract_id)}/runs"
+
+        async def wait_at(endpoint: Endpoint) -> _RunSequence:
+            while True:
+                query = {"after": after, "wait_seconds": deadline.get_wait_seconds()}
+                page = await endpoint.request("GET", path, _RunSequence, query=query)
+                if page.items or page.is_complete or deadline.is_expired:
+                    return page
+
+        while True:
+            deadline = Deadline(timeout_seconds)
+            page = await self._session.run(wait_at, deadline.get_timeout_seconds())
+            for status in page.items:
+                yield AsyncRun(self._session, status)
+                after = status.run_id
+            if page.is_complete:
+                return
+            if not page.items:
+                raise TimeoutError(f"no run of {contract_id} started within {timeout_seconds=}")
+
+    async def list_schedules(self, limit: int | None = None) -> list[ScheduleInfo]:
+        """Return an analyst's schedules, or all for an officer or auditor, newest first."""
+        return await self._session.read_listing("/v1/schedules", ScheduleInfo, {}, limit)
+
+    async def stop_schedule(self, contract_id: str) -> ScheduleInfo:
+        """Fire no further window. Runs of windows that have ended continue."""
+        path = f"/v1/schedules/{quote(contract_id)}/stop"
+        return await self._session.request("POST", path, ScheduleInfo)
 
     async def _create_run(
         self,
@@ -182,11 +244,17 @@ class RunMethods(ClientBase):
         run_id: str,
         parameters: Mapping[str, Any] | None = None,
         idempotency_key: str | None = None,
+        *,
+        without: Sequence[str] = (),
     ) -> AsyncRun:
-        """Propose the contract of `run_id` again, with the given `parameters` replaced."""
+        """Propose the contract of `run_id` again, with the given `parameters` replaced.
+
+        The members in `without` are no owners, approvers or escrows of the new contract. The copy
+        of a standing contract's run is an ordinary contract with the values of that run.
+        """
         status = (await self.get_run(run_id)).status
         try:
-            draft = await self.get_draft(status.contract_id)
+            draft = await self.get_draft(status.executed_contract_id)
         except NotFoundError:
             if status.requester.startswith(f"{self._session.profile.member}/"):
                 raise
@@ -199,4 +267,6 @@ class RunMethods(ClientBase):
         draft["parameters"] = {
             name: resolve_type_tags(value) for name, value in draft.get("parameters", {}).items()
         }
-        return await self.submit(replace_parameters(draft, parameters or {}), idempotency_key)
+        members = [without] if isinstance(without, str) else without
+        copy = remove_members(replace_parameters(draft, parameters or {}), members)
+        return await self.submit(copy, idempotency_key)

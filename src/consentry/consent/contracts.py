@@ -35,6 +35,11 @@ class SignedContract:
     contract: Contract
     signed: Signed
 
+    @property
+    def public_id(self) -> str:
+        """The id that users see: that of the standing contract, if this is a child."""
+        return self.contract.parent.contract_id if self.contract.parent else self.contract_id
+
 
 def is_contract_id(text: str) -> bool:
     return re.fullmatch("[0-9a-f]{64}", text) is not None
@@ -61,6 +66,8 @@ def get_contract_key(contract_id: str) -> str:
 
 def create_contract_record(resources: Resources, entry: SignedContract) -> Record:
     key = get_contract_key(entry.contract_id)
+    if entry.contract.parent is not None:  # No list has it.
+        return resources.create_record(key, entry.signed, subject=entry.public_id)
     return resources.create_record(key, entry.signed, topic=CONTRACT_TOPIC)
 
 
@@ -125,7 +132,7 @@ class Contracts:
             run = stored.get(get_run_key(record.subject))
             if run is None or not run.group:  # After a refusal, it may have won the next run id.
                 return False
-            return get_contract_key(decode(run.value, RunRecord).contract_id) != record.key
+            return get_contract_key(decode(run.value, RunRecord).public_contract_id) != record.key
 
         return {r.key for r in records if CLOSED_PREFIX + r.key in stored or has_lost_run_id(r)}
 
@@ -136,6 +143,20 @@ class Contracts:
     def decode_record(self, record: Record) -> SignedContract:
         signed = decode(record.value, Signed)
         return SignedContract(signed.digest, decode(signed.payload, Contract), signed)
+
+    def find_public_id(self, contract_id: str) -> str:
+        """Return the `public_id` of a contract, or `contract_id` if this node lacks it."""
+        if (entry := self._cache.get(contract_id)) is not None:
+            return entry.public_id
+        record = self._resources.ledger.get_local(get_contract_key(contract_id))
+        return record.subject if record and not record.topic else contract_id
+
+    async def get_parent(self, child: Contract) -> SignedContract:
+        assert child.parent is not None
+        try:
+            return await self.get_contract(child.parent.contract_id)
+        except NotFoundError as error:  # Its proposal may still be in flight.
+            raise UnavailableError(str(error)) from None
 
     async def get_contract(self, contract_id: str) -> SignedContract:
         """Return a contract that was proposed to this member."""

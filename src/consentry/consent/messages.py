@@ -16,7 +16,7 @@ from consentry.wire.records import PermitSet
 from consentry.wire.retention import OFFER_COUNT_MAX, OutputOffer
 from consentry.wire.signing import Signed
 from consentry.wire.storage import Catalog
-from consentry.wire.views import ExpectedDecision, Holding
+from consentry.wire.views import ExpectedDecision, Holding, WaitReason
 from consentry.workers.interface import JoinKeys
 
 CATALOG_LIFETIME_SECONDS = 30.0
@@ -56,9 +56,10 @@ class RefreshCatalog(Request[None], frozen=True):
 
 
 class ApprovalReply(Struct, frozen=True):
-    approval: Signed | None  # An `Approval`, or None while an officer has not decided
+    approval: Signed | None  # An `Approval`, or None while the run has to wait
     node_index: int  # The answering node, whose replica has the contract and the decision
     is_busy: bool  # Asks the caller to spread its requests over the member's nodes
+    wait_reason: WaitReason = "review"  # Without `approval`
 
 
 class RequestApproval(Request[ApprovalReply], frozen=True):
@@ -68,6 +69,7 @@ class RequestApproval(Request[ApprovalReply], frozen=True):
     contract: Signed
     run_id: str
     slot: int | None  # None asks the requester's own member to allocate one
+    parent_slot: Annotated[int, Meta(ge=0)] | None = None  # Of a child's standing contract
 
 
 class WithdrawReview(Request[None], frozen=True):

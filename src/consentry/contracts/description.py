@@ -7,7 +7,8 @@ from decimal import Decimal
 from typing import Any
 
 from consentry.contracts.hashes import get_function_hash
-from consentry.contracts.parameters import get_python_value
+from consentry.contracts.standing import WINDOW_NAMES, get_values, get_windows
+from consentry.contracts.validation import DURATION_SECONDS_MAX
 from consentry.ir.plan import JOIN_KEY_COUNT_MAX, RESULT_QUERY
 from consentry.ir.scans import ScanSpec
 from consentry.model.durations import format_duration
@@ -41,6 +42,7 @@ def summarize_contract(contract: Contract) -> tuple[str, ...]:
     """Return sentences on everything except the fragments, such as parties and conditions."""
     return (
         *_describe_request(contract),
+        *_describe_standing(contract),
         *_describe_computation(contract),
         *_describe_key_flows(contract),
         *_describe_key_checks(contract),
@@ -109,7 +111,16 @@ def format_literal(value: Any) -> str:
 
 
 def _format_parameters(contract: Contract) -> dict[str, str]:
-    return {item.name: format_literal(get_python_value(item)) for item in contract.parameters}
+    """Omits the parameters whose values differ between the runs of a standing contract."""
+    varying = _list_varying_parameters(contract)
+    values = get_values(contract).items()
+    return {name: format_literal(value) for name, value in values if name not in varying}
+
+
+def _list_varying_parameters(contract: Contract) -> list[str]:
+    if contract.standing is None or not contract.is_parent:
+        return []
+    return [*(WINDOW_NAMES if contract.schedule else ()), *contract.standing.run_parameters]
 
 
 def _join_names(names: Iterable[str], conjunction: str = "and") -> str:
@@ -204,6 +215,46 @@ def _describe_request(contract: Contract) -> Iterator[str]:
         yield f"The parameter ${name} is {literal}."
 
 
+def _format_time(seconds: float) -> str:
+    return f"{datetime.datetime.fromtimestamp(seconds, datetime.UTC):%Y-%m-%d %H:%M:%S} UTC"
+
+
+def _describe_standing(contract: Contract) -> Iterator[str]:
+    if (terms := contract.standing) is None or not contract.is_parent:
+        return
+    yield "This is a standing contract: one approval covers all its runs."
+    ranges = []
+    if (schedule := terms.schedule) is not None:
+        ends = get_windows(contract).ends
+        scheduled = ends[: contract.max_runs]
+        yield (
+            f"A run starts every {format_duration(schedule.every_seconds)}, with $window_start and "
+            f"$window_end set to the preceding {format_duration(schedule.window_seconds)}. The "
+            f"first of these {len(scheduled):,} windows ends at {_format_time(ends[0])}, and the "
+            f"last at {_format_time(scheduled[-1])}."
+        )
+        # A run that an analyst starts may have the window before the first.
+        start = ends[0] - schedule.window_seconds - ends.step * bool(terms.run_parameters)
+        ranges.append(f"any window between {_format_time(start)} and {_format_time(ends[-1])}")
+    for name, limits in terms.run_parameters.items():
+        default = format_literal(get_values(contract)[name])
+        yield f"A run may choose ${name}: {limits.describe_values()}. The default is {default}."
+    if terms.run_parameters:
+        ranges.append("any values within these limits")
+    yield (
+        f"The most that can leave is what the flows list for {_join_names(ranges)}, in up to "
+        f"{contract.max_runs:,} runs, including rows that are loaded later. Conditions apply to "
+        "each result alone, although a recipient can compare the results."
+    )
+    unfiltered = dict.fromkeys(
+        item.table
+        for item in contract.flows.fragments
+        if schedule and "$window_" not in (item.row_filter or "").lower()
+    )
+    if unfiltered:
+        yield f"The window does not limit the rows that leave {_name_items('table', unfiltered)}."
+
+
 def _describe_computation(contract: Contract) -> Iterator[str]:
     yield (
         f"The analysis runs at the escrow {_join_names(contract.escrows, 'or')}. Its operator is "
@@ -275,10 +326,9 @@ def _describe_key_checks(contract: Contract) -> Iterator[str]:
 
 
 def _describe_retention(contract: Contract) -> Iterator[str]:
-    expiry = datetime.datetime.fromtimestamp(contract.expires_at, datetime.UTC)
     yield (
         f"The contract allows {contract.max_runs:,} run{'' if contract.max_runs == 1 else 's'} and "
-        f"expires at {expiry:%Y-%m-%d %H:%M:%S} UTC, "
+        f"expires at {_format_time(contract.expires_at)}, "
         f"{format_duration(contract.expires_at - contract.created_at)} after it was proposed."
     )
     if contract.max_staleness_seconds:
@@ -287,6 +337,8 @@ def _describe_retention(contract: Contract) -> Iterator[str]:
             f"{format_duration(contract.max_staleness_seconds)}."
         )
     result_retention = "The escrow keeps the result, encrypted, until the contract expires"
+    if contract.expires_at - contract.created_at > DURATION_SECONDS_MAX + 1:
+        result_retention += f" or for {format_duration(DURATION_SECONDS_MAX)}, whichever ends first"
     if (reuse := contract.reuse) is None:
         inputs = ", unless an owner lets it retain that owner's inputs" * contract.retain_inputs
         yield f"{result_retention}, and nothing else after the run{inputs}."

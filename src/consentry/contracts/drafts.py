@@ -7,7 +7,7 @@ from typing import Any
 
 import msgspec
 
-from consentry.contracts import validation
+from consentry.contracts import standing, validation
 from consentry.contracts.parameters import (
     add_type_tags,
     are_canonical,
@@ -21,7 +21,8 @@ from consentry.ir.plan import RESULT_QUERY
 from consentry.model.conversion import convert_document, describe_value, suggest_name
 from consentry.model.documents import DOCUMENT_BYTES_MAX, load_document, reraise_as
 from consentry.model.durations import parse_duration, parse_optional_duration
-from consentry.model.errors import InvalidContractError
+from consentry.model.errors import InvalidContractError, InvalidRequestError
+from consentry.wire.api import StartRunRequest
 from consentry.wire.contract import (
     Conditions,
     Contract,
@@ -58,19 +59,19 @@ def parse_draft(
             with reraise_as(InvalidContractError, "function"):
                 fields = {**fields, "function": _load_function(reference, base_directory)}
         draft = convert_document(fields, ContractDraft)
-        values = {}
-        for name, value in draft.parameters.items():
-            with reraise_as(InvalidContractError, f"parameters.{name[:80]}"):
-                values[name] = resolve_type_tags(value)
-        parameters = {item.name: get_python_value(item) for item in create_parameters(values)}
+        draft = msgspec.structs.replace(draft, parameters=_resolve_parameters(draft.parameters))
         _validate_draft(draft)
-        return msgspec.structs.replace(draft, parameters=parameters)
+        if (terms := standing.create_terms(draft)) is None:
+            return draft
+        return msgspec.structs.replace(draft, run_parameters=terms.run_parameters)
 
 
 def draft_to_document(draft: ContractDraft) -> dict[str, Any]:
     """Return a JSON-compatible document from which `parse_draft` restores `draft`."""
     create_parameters(draft.parameters)  # JSON would silently turn some invalid values into others
     parameters = {name: add_type_tags(value) for name, value in draft.parameters.items()}
+    if (terms := standing.create_terms(draft)) is not None:
+        draft = msgspec.structs.replace(draft, run_parameters=terms.run_parameters)
     document: dict[str, Any] = msgspec.to_builtins(
         msgspec.structs.replace(draft, parameters=parameters)
     )
@@ -83,6 +84,21 @@ def parse_parameter(name: str, text: str) -> Any:
         # In a document of its own, a number would be read as JSON and not by the YAML rules.
         document = load_document(f"value: {text}")
         return resolve_type_tags(convert_document(document, _ParameterDocument).value)
+
+
+def parse_run_request(document: bytes) -> StartRunRequest:
+    """Parse the values of one run, which are written as a contract's. The body may be empty."""
+    with reraise_as(InvalidContractError):
+        request = convert_document(load_document(document.strip() or b"{}"), StartRunRequest)
+        return StartRunRequest(_resolve_parameters(request.parameters))
+
+
+def _resolve_parameters(document: Mapping[str, Any]) -> dict[str, Any]:
+    values = {}
+    for name, value in document.items():
+        with reraise_as(InvalidContractError, f"parameters.{name[:80]}"):
+            values[name] = resolve_type_tags(value)
+    return {item.name: get_python_value(item) for item in create_parameters(values)}
 
 
 def parse_conditions(document: Mapping[str, Any] | str | bytes) -> Conditions:
@@ -109,6 +125,7 @@ def validate_contract(contract: Contract) -> None:
         validation.check_length("nonce", contract.nonce)
         _validate_queries(contract.computation.queries, contract.function)
         _validate_computation(contract)
+        standing.validate_standing(contract)
         _validate_join_keys(contract.computation.shared_join_keys, contract)
         _validate_key_flows(contract)
         _validate_partitioning(contract)
@@ -156,7 +173,9 @@ def _load_function(reference: str, base_directory: Path | None) -> dict[str, str
 
 def _validate_draft(draft: ContractDraft) -> None:
     _validate_terms(draft)
-    _validate_duration("valid_for", draft.valid_for)
+    with reraise_as(InvalidContractError, "valid_for"):
+        valid_seconds = parse_duration(draft.valid_for)
+    _validate_validity(draft, valid_seconds)
     if RESULT_QUERY in draft.inputs:
         raise InvalidContractError(f"inputs: the name {RESULT_QUERY!r} is reserved for `sql`")
     queries = [] if draft.sql is None else [(RESULT_QUERY, draft.sql)]
@@ -174,6 +193,22 @@ def _validate_duration(path: str, text: str) -> None:
     validation.check_duration(path, seconds)
 
 
+def _is_standing(terms: ContractDraft | Contract) -> bool:
+    if isinstance(terms, Contract):
+        return terms.is_parent
+    return terms.schedule is not None or bool(terms.run_parameters)
+
+
+def _validate_validity(terms: ContractDraft | Contract, seconds: float) -> None:
+    if _is_standing(terms):
+        return validation.check_duration("valid_for", seconds, standing.VALID_SECONDS_MAX)
+    try:
+        validation.check_duration("valid_for", seconds)
+    except InvalidRequestError as error:
+        hint = "; only a contract with a schedule or run_parameters may last longer" * (seconds > 0)
+        raise InvalidContractError(f"{error}{hint}") from None
+
+
 def _validate_terms(terms: ContractDraft | Contract) -> None:
     LABEL.check_name("purpose", terms.purpose)
     validation.check_length("title", terms.title)
@@ -184,7 +219,8 @@ def _validate_terms(terms: ContractDraft | Contract) -> None:
     MEMBER.check_names("approvers", terms.approvers)
     MEMBER.check_names("escrows", terms.escrows, is_required=is_contract)
     RECIPIENT.check_names("recipients", terms.recipients, is_required=is_contract)
-    validation.check_range("max_runs", terms.max_runs, RUN_COUNT_MAX)
+    run_count_max = standing.RUN_COUNT_MAX if _is_standing(terms) else RUN_COUNT_MAX
+    validation.check_range("max_runs", terms.max_runs, run_count_max)
     with reraise_as(InvalidContractError, "max_staleness"):
         staleness_seconds = (
             terms.max_staleness_seconds
@@ -278,7 +314,7 @@ def _validate_parties(contract: Contract) -> None:
 def _validate_times(contract: Contract) -> None:
     if not 0 <= contract.created_at < 2**35:  # Also refuses NaN
         raise InvalidContractError(f"created_at: {contract.created_at} is not a valid Unix time")
-    validation.check_duration("valid_for", contract.expires_at - contract.created_at)
+    _validate_validity(contract, contract.expires_at - contract.created_at)
 
 
 def _validate_computation(contract: Contract) -> None:

@@ -3,14 +3,16 @@
 import json
 import re
 from contextlib import suppress
+from datetime import UTC, datetime
 
 from msgspec import Struct
 
 from consentry.contracts.drafts import draft_to_document, parse_parameter
-from consentry.contracts.parameters import create_parameters, get_python_value
+from consentry.contracts.parameters import create_parameters
+from consentry.contracts.standing import WINDOW_NAMES, get_values
 from consentry.ir.plan import RESULT_QUERY
 from consentry.model.errors import InvalidContractError
-from consentry.wire.contract import Contract, ContractDraft, ReuseDraft
+from consentry.wire.contract import Contract, ContractDraft, ReuseDraft, Schedule, ScheduleDraft
 
 # JSON leaves these unescaped, and YAML rejects them or reads them as a line break.
 _YAML_SPECIAL_CHARACTERS = re.compile("[\x7f-\x9f\u2028\u2029\ufeff\ufffe\uffff]")
@@ -34,6 +36,10 @@ def restore_draft(contract: Contract) -> ContractDraft:
     inputs = dict(computation.queries)
     sql = inputs.pop(RESULT_QUERY, None)
     implied_approvers = {contract.requester, *contract.owners}
+    standing = contract.standing if contract.is_parent else None  # A child's copy is ordinary.
+    schedule, values = standing.schedule if standing else None, get_values(contract)
+    if schedule is not None:
+        values = {name: value for name, value in values.items() if name not in WINDOW_NAMES}
     return ContractDraft(
         purpose=contract.purpose,
         owners=contract.owners,
@@ -44,11 +50,13 @@ def restore_draft(contract: Contract) -> ContractDraft:
         escrows=() if contract.has_default_escrows else contract.escrows,
         approvers=tuple(name for name in contract.approvers if name not in implied_approvers),
         valid_for=_format_duration(contract.expires_at - contract.created_at),
-        max_runs=contract.max_runs,
+        max_runs=contract.max_runs if contract.is_parent or contract.max_runs > 1 else None,
+        schedule=_restore_schedule(schedule) if schedule else None,
+        run_parameters=standing.run_parameters if standing else {},
         max_staleness=_format_duration(seconds)
         if (seconds := contract.max_staleness_seconds)
         else "0",
-        parameters={item.name: get_python_value(item) for item in contract.parameters},
+        parameters=values,
         sql=sql,
         function=contract.function,
         inputs=inputs,
@@ -68,6 +76,12 @@ def restore_draft(contract: Contract) -> ContractDraft:
             computation.group_guard and computation.group_guard.omits_small_groups
         ),
     )
+
+
+def _restore_schedule(schedule: Schedule) -> ScheduleDraft:
+    start = None if schedule.start is None else datetime.fromtimestamp(schedule.start, UTC)
+    durations = map(_format_duration, (schedule.every_seconds, schedule.window_seconds))
+    return ScheduleDraft(next(durations), next(durations), start and start.isoformat())
 
 
 def create_form(draft: ContractDraft) -> DraftForm:

@@ -84,12 +84,12 @@ def check_range(path: str, value: int | None, value_max: int = INTEGER_MAX) -> N
         )
 
 
-def check_duration(path: str, seconds: float) -> None:
+def check_duration(path: str, seconds: float, seconds_max: int = DURATION_SECONDS_MAX) -> None:
     # The millisecond absorbs the rounding error of a difference between two Unix times.
-    if not 0 < seconds <= DURATION_SECONDS_MAX + 0.001:
+    if not 0 < seconds <= seconds_max + 0.001:
         raise InvalidRequestError(
             f"{path}: expected a positive duration of at most "
-            f"{format_duration(DURATION_SECONDS_MAX)}, got {seconds:,.10g} seconds"
+            f"{format_duration(seconds_max)}, got {seconds:,.10g} seconds"
         )
 
 

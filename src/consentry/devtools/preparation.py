@@ -37,7 +37,12 @@ DEFAULT_POLICY: dict[str, Any] = {
     "trusted_escrows": ["*"],
     "host_for": ["*"],
     "rules": [
-        {"name": "fraud", "when": 'contract.purpose == "fraud_investigation"', "action": "approve"}
+        {
+            "name": "fraud",
+            "when": 'contract.purpose == "fraud_investigation"',
+            "action": "approve",
+            "allow_standing": True,
+        }
     ],
 }
 

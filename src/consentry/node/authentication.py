@@ -140,6 +140,7 @@ class TokenStore:
         self._ledger = ledger
         self._bootstrap_tokens = {info.token_id: info for info in _read_bootstrap_tokens(directory)}
         self._leases: dict[str, tuple[TokenInfo, float]] = {}  # token_id -> (info, end)
+        self._analyst_token_ids: dict[str, str] = {}  # By user: the last one that was valid
         self._unknown_token_limiter = RateLimiter(UNKNOWN_TOKENS_PER_SECOND)
 
     async def publish_bootstrap_tokens(self) -> None:
@@ -250,6 +251,31 @@ class TokenStore:
             *(self._read_token(record.key.partition("/")[2]) for record in records)
         )
         return [info for info in infos if info is not None]
+
+    async def has_analyst_token(self, user: str, since: float) -> bool:
+        """Return whether `user` has a valid analyst token, or had none at `since`, as with OIDC."""
+
+        def is_valid(info: TokenInfo, at: float) -> bool:
+            is_unrevoked = info.revoked_at is None or at < info.revoked_at
+            return "analyst" in info.roles and is_unrevoked and at < info.expires_at
+
+        token_id = self._analyst_token_ids.get(user)
+        info = await self._read_token(token_id) if token_id else None
+        if info and info.revoked_at is None and is_valid(info, self._environment.get_time()):
+            return True
+        infos: list[TokenInfo | None] = []
+        cursor = None
+        while page := await self._ledger.list_records(_TOKEN_TOPIC, cursor=cursor):
+            tokens = (decode(record.value, TokenInfo) for record in page)
+            infos += [await self._read_token(item.token_id) for item in tokens if item.user == user]
+            cursor = page[-1].time, page[-1].key
+        for info in filter(None, infos):
+            if info.revoked_at is None and is_valid(info, self._environment.get_time()):
+                self._analyst_token_ids[user] = info.token_id
+                return True
+        return not any(
+            item and item.created_at <= since and is_valid(item, since) for item in infos
+        )
 
     async def revoke_token(
         self, token_id: str, revoked_by: str, outcome: RequestOutcome = UNRECORDED

@@ -70,11 +70,11 @@ class Services:
         self._resources = resources
         contracts = Contracts(resources)
         self.policies = Policies(resources)
-        decisions = Decisions(resources, self.policies)
+        decisions = Decisions(resources, contracts, self.policies)
         open_permits = OpenPermitIndex(ledger)
         permits = Permits(resources, contracts, self.policies, decisions, open_permits)
         attempts = Attempts(resources)
-        releases = ReleaseLog(resources)
+        releases = ReleaseLog(resources, contracts)
         self.request_keys = RequestKeys(resources, releases)
         issued_permits = IssuedPermits(resources, contracts, open_permits)
         retained_outputs = RetainedOutputs(resources, self.policies)
@@ -107,6 +107,7 @@ class Services:
             resources, invalidator, self.holdings, coverage, older_attempts
         )
         self.gateway = Gateway(resources, contracts, catalogs, drafter, coordinator)
+        self.schedules = self.gateway.schedules
         self.deliveries = Deliveries(resources, attempts, coordinator)
         self.leases = Leases(resources)
         self.webhooks = Webhooks(resources)

@@ -15,11 +15,11 @@ from consentry.ir.plan import ColumnUse
 from consentry.model.conversion import convert_document, describe_value
 from consentry.model.documents import load_document, reraise_as
 from consentry.model.errors import InvalidPolicyError, InvalidRequestError
-from consentry.policy.parameter_limits import ParameterLimits, normalize_limits
 from consentry.policy.preconditions import check_preconditions
 from consentry.policy.retention import RetentionEntry, normalize_entry
 from consentry.policy.variables import RULE_DIALECT
 from consentry.wire.contract import Conditions
+from consentry.wire.parameter_limits import ParameterLimits, normalize_limits
 from consentry.wire.views import DecisionAction
 
 ValueT = TypeVar("ValueT")
@@ -47,6 +47,7 @@ class Rule(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     conditions: Conditions = Conditions()
     message: str | None = None  # Shown to the requester and to officers
     allow_join_keys: bool = False  # Lets an `approve` rule match a contract that shares join keys
+    allow_standing: bool = False  # Lets it match a standing contract, and the runs of one
 
 
 class Template(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -56,6 +57,7 @@ class Template(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=Tr
     when: str | None = None
     conditions: Conditions = Conditions()
     waive_group_size: bool = False  # Approves its query also if that is not in a safe form
+    allow_standing: bool = False
 
 
 class Policy(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):

@@ -15,11 +15,11 @@ from consentry.contracts.hashes import (
 from consentry.contracts.parameters import get_python_value
 from consentry.ir.plan import FormRequest
 from consentry.model.errors import RefusalReason
+from consentry.policy.children import is_within_limits
 from consentry.policy.document import Policy, Rule, Template, matches_member
 from consentry.policy.expressions import EvaluationError
 from consentry.policy.guards import create_form_request, find_guard_violations
 from consentry.policy.parameter_readings import is_boolean, iter_possible_readings, iter_readings
-from consentry.policy.parameter_uses import is_converted_to_text, is_only_searched, is_used_as_list
 from consentry.policy.variables import RULE_DIALECT, VARIABLES, get_column_uses, respell_parameters
 from consentry.wire.contract import Conditions, Contract, GroupSizeWaiver
 from consentry.wire.views import DecisionAction
@@ -296,7 +296,14 @@ class _Matcher:
         if self._contract.flows.key_flows and not rule.allow_join_keys:
             self.notes.append(f"rule {rule.name!r} does not set allow_join_keys")
             return False
-        return True
+        return self._allows_standing(rule)
+
+    def _allows_standing(self, entry: Rule | Template) -> bool:
+        if self._contract.standing is None or entry.allow_standing:
+            return True
+        kind = "rule" if isinstance(entry, Rule) else "template"
+        self.notes.append(f"{kind} {entry.name!r} does not set allow_standing")
+        return False
 
     def _matches_template(self, template: Template) -> bool:
         current_hash = self._get_variable(_TEMPLATE_HASH)
@@ -311,15 +318,12 @@ class _Matcher:
             return False
         parameters = {parameter.name.lower(): parameter for parameter in self._contract.parameters}
         for name, limits in template.parameters.items():
-            if name not in parameters or not limits.allows_value(
-                get_python_value(parameters[name]),
-                is_used_as_list=is_used_as_list(self._contract.computation, name),
-                is_converted_to_text=is_converted_to_text(self._contract.computation, name),
-                is_only_searched=is_only_searched(self._contract.computation, name),
+            if name not in parameters or not is_within_limits(
+                self._contract.computation, name, get_python_value(parameters[name]), limits
             ):
                 self.notes.append(f"${name} is outside the limits of template {template.name!r}")
                 return False
-        return self._evaluate_when(template)
+        return self._evaluate_when(template) and self._allows_standing(template)
 
     def _evaluate_when(self, entry: Rule | Template) -> bool:
         if (expression := entry.when) is None:

@@ -160,7 +160,9 @@ def _allows_more(old: Entry, new: Entry) -> bool:
     if _get_action(old) != _get_action(new) == "reject" and "parameters" in (new.when or ""):
         return old.conditions != Conditions()
     if isinstance(old, Template) and isinstance(new, Template):
-        return _adds_waiver(old, new) or not all(
+        if _adds_waiver(old, new) or new.allow_standing > old.allow_standing:
+            return True
+        return not all(
             name in new.parameters and new.parameters[name].is_within(limits)
             for name, limits in old.parameters.items()
         )
@@ -174,6 +176,11 @@ def _adds_waiver(old: Entry, new: Entry) -> bool:
 
 
 def _matches_less(old: Entry, new: Entry) -> bool:
+    if (
+        _get_action(old) == _get_action(new) == "approve"
+        and old.allow_standing > new.allow_standing
+    ):
+        return True
     if isinstance(old, Rule) and isinstance(new, Rule):
         return old.action == new.action == "approve" and old.allow_join_keys > new.allow_join_keys
     return (

@@ -47,6 +47,21 @@ def _get_parameters(contract: Contract, _member: str) -> dict[str, Any]:
     return {item.name.lower(): to_cel_value(get_python_value(item)) for item in contract.parameters}
 
 
+def _get_valid_seconds(contract: Contract, _member: str) -> int:
+    terms = contract.parent or contract
+    return round(terms.expires_at - terms.created_at)
+
+
+def _get_backfill_seconds(contract: Contract, _member: str) -> int:
+    if contract.schedule is None or contract.schedule.start is None:
+        return 0
+    return max(math.ceil((contract.parent or contract).created_at - contract.schedule.start), 0)
+
+
+def _list_run_parameters(contract: Contract, _member: str) -> list[str]:
+    return [name.lower() for name in contract.standing.run_parameters] if contract.standing else []
+
+
 def respell_parameters(parameters: dict[str, Any], expression: str) -> dict[str, Any]:
     """Key each parameter as `expression` spells its name, since SQL ignores the case of a name."""
     spellings: dict[str, set[str]] = {}
@@ -94,11 +109,19 @@ VARIABLES: dict[str, tuple[str, Callable[[Contract, str], Any]]] = {
     ),
     "contract.column_uses": ("map<string,list<string>>", _get_qualified_uses),
     "contract.parameters": ("map<string,dyn>", _get_parameters),
-    "contract.max_runs": ("int", lambda contract, _: contract.max_runs),
-    "contract.valid_for_seconds": (
+    "contract.max_runs": ("int", lambda contract, _: (contract.parent or contract).max_runs),
+    "contract.valid_for_seconds": ("int", _get_valid_seconds),
+    "contract.standing": ("bool", lambda contract, _: contract.standing is not None),
+    "contract.schedule_every_seconds": (
         "int",
-        lambda contract, _: round(contract.expires_at - contract.created_at),
+        lambda contract, _: contract.schedule.every_seconds if contract.schedule else 0,
     ),
+    "contract.schedule_window_seconds": (
+        "int",
+        lambda contract, _: contract.schedule.window_seconds if contract.schedule else 0,
+    ),
+    "contract.schedule_backfill_seconds": ("int", _get_backfill_seconds),
+    "contract.run_parameters": (_TEXT_LIST, _list_run_parameters),
     "contract.max_staleness_seconds": (
         "int",
         lambda contract, _: math.ceil(contract.max_staleness_seconds or 0),

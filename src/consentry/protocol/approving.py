@@ -16,6 +16,8 @@ from consentry.wire.records import (
     get_sequence_key,
 )
 
+NO_LONGER_APPROVED = "its policy no longer approves it"
+
 
 def create_revoked_error(member: str, scope: Scope | None) -> RefusedError:
     # The name of a rule or of another counterparty is the revoking member's own business.
@@ -35,6 +37,15 @@ def create_expired_error(member: str) -> RefusedError:
         RefusalReason.EXPIRED,
         member,
         "the contract has expired. Submit it again, with a longer valid_for if necessary.",
+    )
+
+
+def create_run_limit_error(member: str, max_runs: int) -> RefusedError:
+    return RefusedError(
+        RefusalReason.RUN_LIMIT_REACHED,
+        member,
+        f"the contract allows {max_runs} run(s), and all are used. "
+        "Submit a new contract, with a higher max_runs if necessary.",
     )
 
 
@@ -124,7 +135,7 @@ def renew_approval(
                 proposal if proposal.rule or approval.rule else approval
             ).group_size_waiver,
         )
-    message = f"its policy no longer approves it: {cause}. Submit a new contract."
+    message = f"{NO_LONGER_APPROVED}: {cause}. Submit a new contract."
     return replace(
         proposal,
         is_approved=False,
@@ -132,6 +143,16 @@ def renew_approval(
         message=message,
         escrows=(),
         group_size_waiver=None,
+    )
+
+
+def inherit_approval(proposal: DecisionRecord, parent: DecisionRecord) -> DecisionRecord:
+    """P1, P2: a child's approval has each condition and scope of its standing contract's."""
+    return replace(
+        proposal,
+        conditions=parent.conditions.merge(proposal.conditions),
+        escrows=tuple(escrow for escrow in proposal.escrows if escrow in parent.escrows),
+        scopes=tuple(dict.fromkeys(parent.scopes + proposal.scopes)),
     )
 
 

@@ -195,6 +195,8 @@ def check_request(request: PermitRequest) -> None:
     """Step 1, which an issuer also runs before it reads or writes its ledger for the request."""
     attempt, contract, member = request.attempt, request.contract, request.caller.member
     check_holder(request.caller, attempt)
+    if contract.is_parent:
+        raise PermissionDeniedError("a standing contract runs only through its child contracts")
     if attempt.escrow not in contract.escrows:
         raise PermissionDeniedError(f"{attempt.escrow} is not an escrow of the contract")
     if len(attempt.origin_ids) > ORIGIN_COUNT_MAX:

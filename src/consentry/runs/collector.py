@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Sequence
+from contextlib import suppress
 
 from consentry.consent.contracts import SignedContract
 from consentry.consent.messages import ApprovalReply, RequestApproval
@@ -46,6 +47,7 @@ class ApprovalCollector:
         self.node_indexes: dict[str, int] = {}  # Of the node that approved
         self._reviewers: dict[str, None] = {}  # Approvers that were left to an officer
         self._changed = asyncio.Event()
+        self.parent_slot: int | None = None  # Of the standing contract, if the run has one
 
     @property
     def slot(self) -> int:
@@ -95,7 +97,7 @@ class ApprovalCollector:
     ) -> None:
         resources = self._resources
         random = resources.environment.random
-        request = RequestApproval(entry.signed, self._run.run_id, slot)
+        request = RequestApproval(entry.signed, self._run.run_id, slot, self.parent_slot)
         retry_backoff = Backoff(random)
         poll_backoff = Backoff(random, 1.0, _POLL_INTERVAL_SECONDS_MAX)
         while True:
@@ -110,9 +112,14 @@ class ApprovalCollector:
                 self.accept_reply(approver, reply, slot)
                 if reply.approval is not None:
                     return
-                self._reviewers[approver] = None
-                self._show_wait(approver, "review")
+                self._show_wait(approver, reply.wait_reason)
                 delay_seconds = poll_backoff.get_next_delay()
+                if reply.wait_reason != "review":  # The poller would not learn when it ends.
+                    self._progress.queue_entry.release()
+                    with suppress(TimeoutError):
+                        await asyncio.wait_for(changed.wait(), delay_seconds)
+                    continue
+                self._reviewers[approver] = None
             except UnavailableError as error:
                 self._show_wait(approver, get_wait_reason(error))
                 self._router.report_answer(approver, is_rule_approval=False)
@@ -139,7 +146,8 @@ class ApprovalCollector:
             self._router.report_busy(approver)
         signed = reply.approval
         is_rule_approval = signed is not None and approver not in self._reviewers
-        self._router.report_answer(approver, is_rule_approval=is_rule_approval)
+        if self.parent_slot is None:  # A child says nothing about ordinary contracts.
+            self._router.report_answer(approver, is_rule_approval=is_rule_approval)
         if signed is None:
             return
         check_members(self._resources.member, self._resources.environment.roster, [approver])

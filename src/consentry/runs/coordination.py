@@ -17,6 +17,7 @@ from consentry.consent.contracts import Contracts
 from consentry.consent.messages import NotifyChange, Ping, ReportApprovals
 from consentry.consent.permits.issued import IssuedPermits
 from consentry.consent.resources import Resources
+from consentry.contracts.standing import WINDOW_NAMES
 from consentry.escrow.messages import ReportWait
 from consentry.ledger.interface import Record
 from consentry.model.encoding import decode
@@ -100,6 +101,14 @@ def create_not_recipient_error(member: str, recipient: str) -> RefusedError:
 
 def create_report(run: RunRecord, outcome: Outcome) -> RunReport:
     return RunReport(create_status(run, outcome), run.recipients, outcome.result)
+
+
+def hide_parameters(report: RunReport) -> RunReport:
+    """A recipient's member need not be an approver, so it learns only a schedule's window."""
+    status = report.status
+    names = WINDOW_NAMES if status.child_contract_id else ()
+    parameters = {name: value for name, value in status.parameters.items() if name in names}
+    return replace(report, status=replace(status, parameters=parameters))
 
 
 @dataclass(frozen=True, slots=True)
@@ -312,7 +321,8 @@ class Coordinator:
             raise create_not_recipient_error(member, recipient)
         report = await self.get_report(request.run_id, request.user, request.wait_seconds)
         if not self.is_visible(report, recipient):  # The local replica may lack the decision.
-            await self._resources.ledger.read_last([get_decision_prefix(run.contract_id)])
+            await self._resources.ledger.read_last([get_decision_prefix(run.public_contract_id)])
+        report = hide_parameters(report)
         if self.is_visible(report, recipient):
             return report
         message = report.status.message and f"{member} has not approved the contract"
@@ -332,7 +342,8 @@ class Coordinator:
     def _handle_change(self, peer: Peer, request: NotifyChange) -> None:
         contract_ids = set(request.contract_ids)
         for active in self._active.values():
-            if active.driver.run.contract_id in contract_ids:
+            run = active.driver.run
+            if run.contract_id in contract_ids or run.public_contract_id in contract_ids:
                 active.driver.collector.notify_change()
 
     def _handle_report(self, peer: Peer, report: ReportApprovals) -> None:

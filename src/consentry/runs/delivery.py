@@ -271,7 +271,7 @@ class Fetch:
             result.approvers,
             stop_attempt,
             kind="delivery",
-            contract_id=self._status.contract_id,
+            contract_id=self._status.executed_contract_id,
             run_id=self._status.run_id,
             slot=result.slot,
             escrow=result.escrow,

@@ -15,8 +15,10 @@ from consentry.consent.resources import Resources
 from consentry.contracts.column_types import unite_types
 from consentry.contracts.draft_checks import DraftChecks
 from consentry.contracts.parameters import create_parameters
+from consentry.contracts.standing import count_default_runs, create_terms, create_windows
 from consentry.contracts.table_rules import UNDETERMINED_TYPE
 from consentry.contracts.term_versions import compute_required_version, find_later_terms
+from consentry.contracts.validation import DURATION_SECONDS_MAX
 from consentry.ir.plan import (
     RESULT_QUERY,
     Column,
@@ -79,7 +81,12 @@ class Drafter:
         members = dict.fromkeys([*consulted, *candidates[:_DEFAULT_ESCROW_COUNT]])
         self._catalogs.prefetch_catalogs(members)
         self._prepare_nodes(draft.owners, (draft.escrows or candidates)[0])
-        parameters = create_parameters(draft.parameters)
+        standing, valid_seconds = create_terms(draft), parse_duration(draft.valid_for)
+        values, submitted_at = draft.parameters, resources.environment.get_time()
+        if standing is not None and standing.schedule is not None:
+            windows = create_windows(standing.schedule, submitted_at, submitted_at + valid_seconds)
+            values = values | windows.get_values(windows.ends.start)
+        parameters = create_parameters(values)
         table_names = None
         if not all(map(self._catalogs.has_catalog, draft.owners)):
             table_names = await resources.engine.find_tables(_list_queries(draft))
@@ -98,7 +105,7 @@ class Drafter:
             catalogs |= await self._catalogs.confirm_catalogs(draft.owners, started_at)
             computation, plan, _ = await self._plan(draft, parameters, table_names, catalogs)
         flows = create_flows(plan)
-        now = resources.environment.get_time()
+        now = submitted_at if standing else resources.environment.get_time()
         contract = Contract(
             format_version=CONTRACT_FORMAT_VERSION,
             title=draft.title,
@@ -127,9 +134,10 @@ class Drafter:
             retain_inputs=draft.retain_inputs,
             deliver=draft.deliver,
             max_staleness_seconds=parse_optional_duration(draft.max_staleness),
-            max_runs=draft.max_runs,
+            max_runs=draft.max_runs or count_default_runs(standing, now, now + valid_seconds),
+            standing=standing,
             created_at=now,
-            expires_at=now + parse_duration(draft.valid_for),
+            expires_at=now + valid_seconds,
             nonce=resources.environment.create_id(),
         )
         version = compute_required_version(contract)
@@ -301,7 +309,7 @@ def _create_reuse_terms(draft: ContractDraft, recipients: tuple[str, ...]) -> Re
     if draft.reuse is None:
         return None
     return ReuseTerms(
-        parse_duration(draft.reuse.retention or draft.valid_for),
+        min(parse_duration(draft.reuse.retention or draft.valid_for), DURATION_SECONDS_MAX),
         draft.reuse.purposes or (draft.purpose,),
         draft.reuse.recipients or recipients,
     )

@@ -8,11 +8,13 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from consentry.consent.approval.children import PARENT_REFUSAL_SUFFIX
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.messages import Delegation, ReportApprovals
 from consentry.consent.outbox import create_notifications
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
+from consentry.contracts.standing import get_window_end
 from consentry.escrow.messages import (
     EXECUTION_TIMEOUT_SECONDS,
     ExecuteRun,
@@ -31,6 +33,7 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import NodeId
+from consentry.runs.children import register_child
 from consentry.runs.collector import ApprovalCollector
 from consentry.runs.placement import Placement, place_run, rank_escrow_nodes
 from consentry.runs.polling import ApprovalPoller
@@ -98,6 +101,7 @@ class Driver:
     ) -> None:
         self._router = router
         self._queue = queue
+        self._poller = poller
         self.run = run
         self._resources = resources
         self._contracts = contracts
@@ -198,6 +202,8 @@ class Driver:
     async def _obtain_result(self, entry: SignedContract) -> ResultReference:
         collector, member = self.collector, self._resources.member
         others = [approver for approver in entry.contract.approvers if approver != member]
+        if entry.contract.parent is not None:
+            await self._prepare_child(entry)
         if not self.progress.queue_entry.is_resumed:
             await self.progress.wait_for_admission()
         await collector.collect_own_approval(entry)
@@ -220,6 +226,38 @@ class Driver:
             await collector.collect_own_approval(entry)
             self.progress.waiting_for = dict.fromkeys(reply.waiting_for, reply.wait_reason)
 
+    async def _prepare_child(self, entry: SignedContract) -> None:
+        """Wait for the run's slot, its parent's approvals and the end of its window."""
+        resources, environment = self._resources, self._resources.environment
+        self.collector.parent_slot = await retry_while_unavailable(
+            environment.random, partial(register_child, resources, self.run)
+        )
+        if resources.ledger.get_local(key := f"standing_approved/{entry.public_id}") is None:
+            await self._collect_parent_approvals(entry)
+            resources.ledger.publish([resources.create_record(key, None)])
+        while (seconds := (get_window_end(entry.contract) or 0) - environment.get_time()) > 0:
+            self.progress.waiting_for = {resources.member: "window"}
+            await asyncio.sleep(min(seconds + 0.001, 60.0))
+
+    async def _collect_parent_approvals(self, entry: SignedContract) -> None:
+        resources, own_collector = self._resources, self.collector
+        parent = await retry_while_unavailable(
+            resources.environment.random, partial(self._contracts.get_parent, entry.contract)
+        )
+        run = replace(self.run, contract_id=parent.contract_id)
+        self.collector = ApprovalCollector(
+            resources, self._router, self._poller, run, self.progress
+        )
+        try:
+            await self.collector.collect_own_approval(parent)
+            others = [name for name in parent.contract.approvers if name != resources.member]
+            await self.collector.collect_approvals(parent, others)
+        except RefusedError as error:
+            message = str(error)[: _MESSAGE_LENGTH_MAX // 2] + PARENT_REFUSAL_SUFFIX
+            raise RefusedError(error.reason, error.member, message) from None
+        finally:
+            self.collector = own_collector
+
     async def _collect_approvals(self, entry: SignedContract, approvers: Sequence[str]) -> None:
         await self.collector.collect_approvals(entry, approvers)
         try:
@@ -232,6 +270,7 @@ class Driver:
         return (
             bool(others)
             and entry.contract.reuse is None  # Runs that share a step find it by their snapshots.
+            and entry.contract.parent is None  # An owner may make it wait for a load.
             and self._is_new_run
             and self._router.expects_rule_approvals(others)
         )

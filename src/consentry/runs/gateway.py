@@ -1,16 +1,19 @@
 """What an analyst asks of the gateway: explain, submit, status and cancel."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from functools import partial
+from typing import Any
 
 from consentry.consent.contracts import Contracts, SignedContract, get_contract_key
 from consentry.consent.resources import Resources
 from consentry.contracts.drafts import draft_to_document
+from consentry.contracts.parameters import create_parameters
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import (
+    InvalidContractError,
     NotFoundError,
     PermissionDeniedError,
     RefusalReason,
@@ -19,6 +22,7 @@ from consentry.model.errors import (
 )
 from consentry.model.identity import User
 from consentry.runs.catalogs import Catalogs
+from consentry.runs.children import draft_requested_child
 from consentry.runs.coordination import Coordinator, RunReport, create_not_recipient_error
 from consentry.runs.drafting import Drafter
 from consentry.runs.driver import commit_outcome
@@ -26,12 +30,14 @@ from consentry.runs.explanation import explain_contract
 from consentry.runs.listing import ListReceivedRuns, ReceivedRuns, matches_search, select_newest
 from consentry.runs.recipient_index import RUN_TOPIC, index_run
 from consentry.runs.refusals import add_later_refusals
+from consentry.runs.schedules import Schedules
+from consentry.runs.sequences import ListContractRuns, RunSequences
 from consentry.runs.submissions import Submission, Submissions
 from consentry.runtime.tasks import gather_or_cancel
 from consentry.wire.contract import ContractDraft, is_recipient
 from consentry.wire.runs import Outcome, RunRecord, get_requester, get_run_key
 from consentry.wire.storage import Catalog
-from consentry.wire.views import Explanation, RunEvent, RunStatus
+from consentry.wire.views import Explanation, RunEvent, RunSequence, RunStatus
 
 _EVENTS_TIMEOUT_SECONDS = 0.5
 
@@ -52,8 +58,12 @@ class Gateway:
         self._drafter = drafter
         self._submissions = Submissions(resources, contracts, coordinator)
         self._received_runs = ReceivedRuns(resources, coordinator)
+        self._sequences = RunSequences(resources, contracts, coordinator)
+        self.schedules = Schedules(resources, contracts, coordinator, self._submissions)
 
     def start(self) -> None:
+        self._sequences.start()
+        self.schedules.start()
         self._received_runs.start()
 
     async def list_catalogs(self, members: Sequence[str] | None = None) -> list[Catalog]:
@@ -90,8 +100,13 @@ class Gateway:
         idempotency_key: str,
         request_id: str | None = None,
         outcome: RequestOutcome = UNRECORDED,
+        parameters: Mapping[str, Any] = {},
     ) -> RunStatus:
+        """`parameters` are values for the `run_parameters` of a standing contract."""
         user.require_role("analyst")
+        digest = contract_id
+        if parameters:
+            digest = compute_digest((contract_id, create_parameters(parameters)))
         member = self._resources.member
 
         async def get_contract() -> SignedContract:
@@ -108,11 +123,31 @@ class Gateway:
                     f"only the requester or a recipient at {contract.requester} starts a run "
                     f"of contract {contract_id}"
                 )
+            if contract.is_parent:
+                return await draft_requested_child(
+                    self._resources, self._contracts, entry, parameters
+                )
+            if contract.parent is not None:
+                raise InvalidContractError(f"start a run of standing contract {entry.public_id}")
+            if parameters:
+                raise InvalidContractError("parameters: the contract has no run_parameters")
             return entry
 
         return await self._submissions.start_run(
-            Submission(user, idempotency_key, contract_id, request_id, outcome), get_contract
+            Submission(user, idempotency_key, digest, request_id, outcome), get_contract
         )
+
+    async def list_contract_runs(
+        self, user: User, contract_id: str, after: str | None, limit: int, wait_seconds: float
+    ) -> RunSequence:
+        """Return the runs that follow the run `after`. If there is none, wait for one."""
+        user.require_role("analyst", "officer", "auditor")
+        request = ListContractRuns(contract_id, user.name, after, limit, wait_seconds)
+        reply = await self._sequences.list_run_ids(request, is_supervisor=_may_supervise(user))
+        reports = await gather_or_cancel(
+            self._coordinator.get_report(run_id, user.name, 0.0) for run_id in reply.run_ids
+        )
+        return RunSequence([report.status for report in reports], reply.is_complete)
 
     async def get_status(self, user: User, run_id: str, wait_seconds: float = 0.0) -> RunStatus:
         """Return the run's progress, or its one outcome."""

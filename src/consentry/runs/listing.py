@@ -7,7 +7,7 @@ from typing import Annotated
 from msgspec import Meta
 
 from consentry.consent.resources import Resources
-from consentry.runs.coordination import Coordinator, RunReport
+from consentry.runs.coordination import Coordinator, RunReport, hide_parameters
 from consentry.runs.recipient_index import RECIPIENT_TOPIC, complete_index, get_index_key
 from consentry.runtime.tasks import gather_or_cancel
 from consentry.transport.interface import Peer, Request
@@ -30,7 +30,7 @@ class ListReceivedRuns(Request[list[RunReport]], frozen=True):
 
 
 def matches_search(run: RunRecord, search: str) -> bool:
-    text = "\n".join((run.title, run.case_reference, run.run_id, run.contract_id))
+    text = "\n".join((run.title, run.case_reference, run.run_id, run.public_contract_id))
     return search.strip().casefold() in text.casefold()
 
 
@@ -65,7 +65,7 @@ class ReceivedRuns:
         return reports, [member for member in others if member not in replies]
 
     async def _handle_request(self, peer: Peer, request: ListReceivedRuns) -> list[RunReport]:
-        return await self._list_own_reports(peer.member, request)
+        return list(map(hide_parameters, await self._list_own_reports(peer.member, request)))
 
     async def _list_own_reports(self, member: str, request: ListReceivedRuns) -> list[RunReport]:
         if self._completion is None or self._completion.done():

@@ -3,6 +3,7 @@
 from consentry.consent.resources import Resources
 from consentry.ledger.interface import Record
 from consentry.model.encoding import decode
+from consentry.runs.children import register_child
 from consentry.wire.runs import RunRecord, get_requester, get_run_key
 
 RUN_TOPIC = "run"
@@ -34,6 +35,8 @@ async def index_run(resources: Resources, run: RunRecord) -> None:
     """Call this before the outcome is proposed, since the gateway may have failed to write it."""
     if entries := create_recipient_records(run):
         await resources.ledger.append(entries)
+    if run.child is not None:
+        await register_child(resources, run)
 
 
 async def complete_index(resources: Resources) -> None:

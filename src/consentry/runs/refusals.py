@@ -33,7 +33,11 @@ async def add_later_refusals(
             refusals[index] = decode(record.value, ErrorInfo)
         else:
             for node in report.result.approvers:
-                result = report.status.contract_id, report.result.origin_ids, report.result.escrow
+                result = (
+                    report.status.executed_contract_id,
+                    report.result.origin_ids,
+                    report.result.escrow,
+                )
                 results.setdefault(node.member, {})[index] = result
     requests = {
         member: PreviewDeliveries(tuple(items.values()), is_final)

@@ -2,16 +2,19 @@
 
 from collections.abc import Mapping, Sequence
 from datetime import datetime
-from typing import get_args
+from typing import Any, get_args
 
 from msgspec import Struct
 
+from consentry.contracts.parameters import add_type_tags, get_python_value
 from consentry.model.encoding import decode
+from consentry.wire.contract import Contract
 from consentry.wire.runs import Outcome, RunRecord, get_requester
 from consentry.wire.signing import Signed
 from consentry.wire.views import Phase, RunEvent, RunInput, RunState, RunStatus, Timings, WaitReason
 
 _PHASES = get_args(Phase)
+_FIXED_VALUE_LENGTH_MAX = 1000  # Every status and list of runs repeats the values.
 
 
 class _Pins(Struct, frozen=True):
@@ -28,6 +31,15 @@ def _list_inputs(approvals: Sequence[Signed]) -> tuple[RunInput, ...]:
         for owner in sorted(pins)
         for table in pins[owner].snapshots
     )
+
+
+def describe_parameters(contract: Contract) -> dict[str, Any]:
+    chosen = contract.standing.run_parameters if contract.standing else ()
+    return {
+        item.name: add_type_tags(get_python_value(item))
+        for item in contract.parameters
+        if len(item.value) <= _FIXED_VALUE_LENGTH_MAX or item.name in chosen
+    }
 
 
 def create_status(
@@ -47,10 +59,12 @@ def create_status(
     timings = {"planning": run.planning_seconds, **(timings or {})}
     return RunStatus(
         run_id=run.run_id,
-        contract_id=run.contract_id,
+        contract_id=run.public_contract_id,
+        child_contract_id=run.contract_id if run.child else None,
         title=run.title,
         requester=f"{get_requester(run.run_id)}/{run.user}",
         submitted_at=run.submitted_at,
+        parameters=run.parameters,
         state=state,
         waiting_for=tuple(waiting_for),
         wait_reasons=dict(waiting_for),

@@ -24,9 +24,11 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import User
+from consentry.runs.children import describe_child, draft_child, register_child
 from consentry.runs.coordination import Coordinator
 from consentry.runs.open_runs import RUN_GROUP
 from consentry.runs.recipient_index import RUN_TOPIC, create_recipient_records
+from consentry.runs.status import describe_parameters
 from consentry.runtime.pacing import Pacer
 from consentry.wire.runs import RefusedSubmission, RunRecord, get_run_key
 from consentry.wire.views import RunStatus
@@ -40,6 +42,7 @@ class Submission(Struct, frozen=True):
     request_digest: str
     request_id: str | None = None  # Equal in the copies of one request
     outcome: RequestOutcome = UNRECORDED
+    run_id: str | None = None  # Of a schedule's window, in place of those of `idempotency_key`
 
 
 class Submissions:
@@ -64,6 +67,8 @@ class Submissions:
         self._drive_own_run(run)
         # Other nodes must find the run, and take it over, if this node fails after answering.
         await self._resources.ledger.append([record, *create_recipient_records(run)])
+        if run.child is not None:
+            await register_child(self._resources, run)
         # No node can have reported the outcome of a new run, so none is read.
         get_report = self._coordinator.wait_for_run if is_new else self._coordinator.get_report
         return (await get_report(run.run_id, run.user, 0.0)).status
@@ -109,10 +114,14 @@ class Submissions:
         if (
             isinstance(proposal, SignedContract)
             and proposal.contract_id != submission.request_digest
+            and proposal.contract.parent is None
         ):
             await self._contracts.discard_contract(proposal.contract_id)
 
     def _iter_run_ids(self, submission: Submission) -> Iterator[str]:
+        if submission.run_id is not None:
+            yield submission.run_id
+            return
         member = self._resources.member
         identity = (member, submission.user.name, submission.idempotency_key)
         for index in range(REFUSAL_COUNT_MAX):
@@ -135,6 +144,14 @@ class Submissions:
         barrier = RefusedSubmission(None, UnavailableError("its node was silent").to_info())
         write = Write((resources.create_record(key, barrier),), is_barrier=True)
         await submission.outcome.authorize_write(write)
+        contract_record = self._contracts.create_record(proposal)
+        if proposal.contract_id != submission.request_digest and proposal.contract.parent is None:
+            contract_record = replace(contract_record, subject=run_id)  # For `select_discarded`
+        contract_records = [contract_record]
+        if proposal.contract.is_parent:  # Its first run
+            index = 0 if proposal.contract.schedule else None
+            proposal = draft_child(resources, self._contracts, proposal, {}, index)
+            contract_records.append(self._contracts.create_record(proposal))
         run = RunRecord(
             run_id,
             proposal.contract_id,
@@ -146,12 +163,11 @@ class Submissions:
             resources.environment.get_time(),
             planning_seconds,
             proposal.contract.case_reference or "",
+            describe_parameters(proposal.contract),
+            describe_child(resources, proposal),
         )
         record = Record(key, encode(run), run.submitted_at, RUN_GROUP, RUN_TOPIC, user_name)
-        contract_record = self._contracts.create_record(proposal)
-        if proposal.contract_id != submission.request_digest:  # For `select_discarded`
-            contract_record = replace(contract_record, subject=run_id)
-        (chosen,) = await resources.ledger.decide([record], [contract_record])
+        (chosen,) = await resources.ledger.decide([record], contract_records)
         self._contracts.cache_contract(proposal)
         if chosen.group == RUN_GROUP:
             # Within the admission, so that the window counts the run without a gap.

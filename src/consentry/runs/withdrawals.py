@@ -50,17 +50,18 @@ class Withdrawals:
     async def withdraw_reviews(self, run: RunRecord, decided_members: Collection[str]) -> None:
         """Notify every other approver, since any driver may have asked it."""
         resources = self._resources
-        approvers = (await self._contracts.get_contract(run.contract_id)).contract.approvers
-        if resources.member not in decided_members and not await self._is_approved(run):
+        contract_id = run.public_contract_id  # No officer reviews a child.
+        approvers = (await self._contracts.get_contract(contract_id)).contract.approvers
+        if resources.member not in decided_members and not await self._is_approved(contract_id):
             approvers = (resources.member,)  # No other member knows of the contract.
-        request = WithdrawReview(run.contract_id, run.run_id)
+        request = WithdrawReview(contract_id, run.run_id)
         members = (member for member in approvers if member not in decided_members)
         calls = (self._router.call_approver(member, request) for member in members)
         await asyncio.gather(*calls, return_exceptions=True)
 
     async def cancel_jobs(self, run: RunRecord) -> None:
         """Tell every node of each escrow that any driver may have called."""
-        if not await self._is_approved(run):
+        if not await self._is_approved(run.contract_id):
             return
         escrows = (await self._contracts.get_contract(run.contract_id)).contract.escrows
         resources, request = self._resources, CancelRun(run.run_id, run.contract_id)
@@ -76,8 +77,8 @@ class Withdrawals:
                 for node in resources.transport.rank_nodes(escrow):
                     resources.tasks.start(notify_node(node))
 
-    async def _is_approved(self, run: RunRecord) -> bool:
-        key = get_sequence_key(get_decision_prefix(run.contract_id), 0)
+    async def _is_approved(self, contract_id: str) -> bool:
+        key = get_sequence_key(get_decision_prefix(contract_id), 0)
         record = await self._resources.find_decided_record(key)
         return record is not None and decode(record.value, DecisionRecord).is_approved
 

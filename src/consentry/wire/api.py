@@ -47,6 +47,10 @@ class LeaseGrant(Struct, frozen=True):
     lease_seconds: float
 
 
+class StartRunRequest(Struct, frozen=True, forbid_unknown_fields=True):
+    parameters: dict[str, Any] = {}  # As in a contract document
+
+
 class ApproveRequest(Struct, frozen=True, forbid_unknown_fields=True):
     conditions: Conditions = Conditions()
     idempotency_key: Name | None = None  # Keeps a delayed copy of a refused request from applying

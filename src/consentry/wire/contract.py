@@ -8,6 +8,7 @@ from consentry.ir.graph import ResultPartitioning
 from consentry.ir.plan import Parameter, PlanRequest
 from consentry.model.encoding import Tagged
 from consentry.wire.flows import Flows, FragmentFlow, JoinKeyFlow
+from consentry.wire.parameter_limits import ParameterLimits
 
 # Version 2 added key flows. Version 3 has no planner version, and no SQL in its flows.
 # From 6 on, a contract's format is the lowest protocol version that has all its terms.
@@ -98,6 +99,12 @@ class DeliveryTerms(Struct, frozen=True, forbid_unknown_fields=True):
     partition_by: str  # A result column. Each row goes only to the member that it names
 
 
+class ScheduleDraft(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    every: str
+    window: str | None = None  # Default: `every`
+    start: Any = None  # A time, by default in UTC. Default: the submission
+
+
 class ContractDraft(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """The document that an analyst submits."""
 
@@ -110,9 +117,11 @@ class ContractDraft(Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     escrows: tuple[str, ...] = ()
     approvers: tuple[str, ...] = ()  # In addition to the owners and the requester's member
     valid_for: str = "24h"
-    max_runs: int = 1
+    max_runs: int | None = None  # Default: 1, or `count_default_runs` of a standing contract
     max_staleness: str | Literal[0] = "0"
+    schedule: ScheduleDraft | None = None
     parameters: dict[str, Any] = {}
+    run_parameters: dict[str, ParameterLimits] = {}  # What a run may choose instead
     sql: str | None = None
     function: Function | None = None
     inputs: dict[str, str] = {}  # Named SELECT statements that `function` may read
@@ -133,6 +142,29 @@ class ReuseTerms(Struct, frozen=True):
         return contract.purpose in self.purposes and all(
             is_recipient(recipient, self.recipients) for recipient in contract.recipients
         )
+
+
+class Schedule(Struct, frozen=True):
+    """Windows end at the multiples of `every_seconds` after `start`, or else after `created_at`."""
+
+    every_seconds: int
+    window_seconds: int
+    start: float | None
+
+
+class StandingTerms(Struct, frozen=True):
+    schedule: Schedule | None
+    run_parameters: dict[str, ParameterLimits]
+
+
+class Parent(Struct, frozen=True):
+    """Names a child's standing contract, with those terms of it that the child replaces."""
+
+    contract_id: str
+    max_runs: int
+    created_at: float
+    expires_at: float
+    is_scheduled: bool  # If false, an analyst has started the run
 
 
 class Contract(Tagged, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
@@ -169,6 +201,17 @@ class Contract(Tagged, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     nonce: str
     has_default_escrows: bool = False  # The draft named none, so a copy chooses them again.
     deliver: DeliveryTerms | None = None
+    # A standing contract never runs. Each of its runs has a child contract, with the same terms.
+    standing: StandingTerms | None = None
+    parent: Parent | None = None
+
+    @property
+    def is_parent(self) -> bool:
+        return self.standing is not None and self.parent is None
+
+    @property
+    def schedule(self) -> Schedule | None:
+        return self.standing.schedule if self.standing else None
 
     @property
     def has_retired_fields(self) -> bool:

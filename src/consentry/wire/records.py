@@ -18,6 +18,8 @@ id, if any, as their subject.
 | `plan/<digest>`                          | Empty: the member derived this plan itself   |
 | `origin/<origin id>`                     | Contract id                                  |
 | `slot/<contract>/<n>`                    | `SlotRecord`                                 |
+| `window/<contract>/<end>`                | `SlotRecord` of that window's one run        |
+| `schedule/<contract>`                    | First `RunRecord`; open while it fires       |
 | `permit/<attempt>/<variant>` *           | `PermitRecord`                               |
 | `closed/permit/<attempt>/<variant>`      | `PermitClosure`                              |
 | `permit_set/<attempt>`                   | `PermitSet` that the releases were given     |
@@ -193,7 +195,7 @@ class DecisionRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     )
 
 
-class CoverageRecord(Struct, frozen=True):
+class CoverageRecord(Struct, frozen=True, omit_defaults=True):
     """Indexes an approval by expiry, so that a revocation finds the contracts that it covers."""
 
     contract_id: str
@@ -201,6 +203,7 @@ class CoverageRecord(Struct, frozen=True):
     requester: str
     escrows: tuple[str, ...]
     scopes: tuple[ScopeGeneration, ...]
+    is_child: bool = False  # Users see only its standing contract, which is the record's subject
 
 
 class SlotRecord(Struct, frozen=True, omit_defaults=True):
@@ -209,6 +212,7 @@ class SlotRecord(Struct, frozen=True, omit_defaults=True):
     run_id: str
     snapshots: dict[str, str]
     complete_through: dict[str, datetime] = {}  # Of those snapshots that have one
+    child_id: str | None = None  # In a slot of a standing contract, which pins nothing
 
 
 class PermitRecord(Struct, frozen=True):

@@ -1,5 +1,7 @@
 """A run and its one outcome, as the requester's ledger stores them."""
 
+from typing import Any
+
 from msgspec import Struct
 
 from consentry.model.errors import ErrorInfo
@@ -7,6 +9,12 @@ from consentry.model.identity import NodeId
 from consentry.wire.contract import Conditions
 from consentry.wire.signing import Signed
 from consentry.wire.views import ReuseMiss, RunEvent, Timings
+
+SCHEDULE_GROUP = "schedule"  # Also the topic
+
+
+def get_schedule_key(contract_id: str) -> str:
+    return f"{SCHEDULE_GROUP}/{contract_id}"
 
 
 def get_run_key(run_id: str) -> str:
@@ -28,6 +36,14 @@ def get_requester(run_id: str) -> str:
     return run_id.partition(".")[0]
 
 
+class ChildRun(Struct, frozen=True):
+    """Says that a run's contract is a child of a standing contract."""
+
+    parent_id: str
+    first_slot: int  # The parent's earlier slots have other runs
+    starts_schedule: bool
+
+
 class RunRecord(Struct, frozen=True):
     run_id: str
     contract_id: str
@@ -39,6 +55,13 @@ class RunRecord(Struct, frozen=True):
     submitted_at: float
     planning_seconds: float = 0.0
     case_reference: str = ""  # For searches
+    parameters: dict[str, Any] = {}  # As in `RunStatus`
+    child: ChildRun | None = None
+
+    @property
+    def public_contract_id(self) -> str:
+        """The id that users see: that of the standing contract, if there is one."""
+        return self.child.parent_id if self.child else self.contract_id
 
 
 class RefusedSubmission(Struct, frozen=True):

@@ -17,6 +17,7 @@ RunState = Literal["pending_approval", "running", "ready", "refused"]
 ContractState = Literal[
     "pending", "approved", "rejected", "revoked", "expired", "hosted", "withdrawn", "suspended"
 ]
+ScheduleState = Literal["active", "stopped", "refused", "finished"]
 DecisionAction = Literal["approve", "review", "reject"]
 # In the order in which a run passes them. `dispatch` is the time between the driver and the escrow,
 # including the attempts that gave no result.
@@ -38,6 +39,8 @@ Timings = dict[Phase, Annotated[float, Meta(ge=0, le=1e9)]]  # Seconds
 WaitReason = Literal[
     "approval",
     "review",
+    "window",
+    "complete_through",
     "outage",
     "overload",
     "disk",
@@ -53,6 +56,8 @@ WaitReason = Literal[
 _WAIT_DESCRIPTIONS: dict[WaitReason, str] = {
     "approval": "approval",
     "review": "an officer's review",
+    "window": "the window has not ended",
+    "complete_through": "a table is not complete through the end of the window",
     "outage": "not answering",
     "overload": "overloaded",
     "disk": "too little free disk space",
@@ -95,9 +100,13 @@ class RunInput(Struct, frozen=True):
 class RunStatus(Struct, frozen=True, kw_only=True):
     run_id: str
     contract_id: str
+    child_contract_id: str | None = None  # If `contract_id` is standing: that of this run alone
     title: str
     requester: str  # "<member>/<user>"
     submitted_at: float
+    # As in a contract document. It omits a value over 1 kB that the run cannot choose. At another
+    # member than the requester's, it has only a schedule's window.
+    parameters: dict[str, Any] = {}
     state: RunState
     waiting_for: tuple[str, ...] = ()  # Members
     wait_reasons: dict[str, WaitReason] = {}  # For each of `waiting_for`
@@ -112,6 +121,10 @@ class RunStatus(Struct, frozen=True, kw_only=True):
     timings: Timings = {}  # The escrow's phases appear with the result
     # Why a ready run's result can no longer be fetched. `state` is final, and stays "ready".
     fetch_refusal: ErrorInfo | None = None
+
+    @property
+    def executed_contract_id(self) -> str:
+        return self.child_contract_id or self.contract_id
 
     @property
     def current_state(self) -> str:
@@ -135,6 +148,28 @@ class RunStatus(Struct, frozen=True, kw_only=True):
     def create_pending_error(self) -> RunPendingError:
         members = f", waiting for {self.describe_wait()}" if self.waiting_for else ""
         return RunPendingError(f"run {self.run_id} continues: state {self.state}{members}")
+
+
+class RunSequence(Struct, frozen=True):
+    """Consecutive runs of one contract."""
+
+    items: list[RunStatus]
+    is_complete: bool  # The contract or its schedule has ended, and no run follows `items`
+
+
+class ScheduleInfo(Struct, frozen=True, kw_only=True):
+    contract_id: str
+    title: str
+    requester: str  # "<member>/<user>"
+    created_at: float
+    expires_at: float
+    every_seconds: int
+    window_seconds: int
+    state: ScheduleState
+    message: str  # Why it has ended
+    run_count: int  # The windows that have a run
+    latest_run_id: str
+    next_window_end: float | None  # In the past while earlier runs delay it
 
 
 class SharedKeys(Struct, frozen=True):
@@ -268,6 +303,7 @@ class AuditRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
     time: float
     key: str  # Ledger key; with `time`, the pagination cursor
     contract_id: str | None = None
+    child_contract_id: str | None = None  # As in `RunStatus`. `contract` describes this one.
     run_id: str | None = None
     attempt_id: str | None = None
     user: str | None = None

@@ -142,6 +142,7 @@ class StubNode:
             self.port = listener.getsockname()[1]
         self.url = f"https://127.0.0.1:{self.port}"
         roster = Roster([MemberInfo("bank_01", "", b"", ())])
+        self.former_analysts = []
         context = SimpleNamespace(
             blobs=SimpleNamespace(is_restoring=False),
             config=SimpleNamespace(
@@ -166,6 +167,7 @@ class StubNode:
                 gateway=self,
                 deliveries=self,
                 leases=self,
+                schedules=SimpleNamespace(report_lost_role=self.former_analysts.append),
                 hold=SimpleNamespace(is_held_locally=False),
                 witnesses=SimpleNamespace(publish=lambda: asyncio.sleep(0)),
             ),

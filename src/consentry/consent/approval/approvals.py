@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager
 
 from msgspec.structs import replace
 
+from consentry.consent.approval.children import Children, covers_window
 from consentry.consent.approval.decisions import (
     Assessment,
     Decisions,
@@ -38,14 +39,13 @@ from consentry.model.encoding import decode
 from consentry.model.errors import (
     ConflictError,
     PermissionDeniedError,
-    RefusalReason,
-    RefusedError,
     UnavailableError,
 )
 from consentry.protocol.approving import (
     check_approved,
     check_unrevoked,
     create_revoked_error,
+    create_run_limit_error,
     get_guard_keys,
 )
 from consentry.runtime.cpu import CpuMeter
@@ -63,7 +63,7 @@ from consentry.wire.records import (
 from consentry.wire.runs import get_requester
 from consentry.wire.signing import Signed
 from consentry.wire.storage import TableInfo
-from consentry.wire.views import ExpectedDecision
+from consentry.wire.views import ExpectedDecision, WaitReason
 
 REVIEW_GROUP = "review"
 # In progress at once. Each waits for several ledger rounds, which a burst should share.
@@ -95,6 +95,7 @@ class Approvals:
         self._decisions = decisions
         self._permits = permits
         self._stale_pins = StalePins(resources, contracts)
+        self._children = Children(resources, contracts, decisions)
         self._member_slots: defaultdict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(_PROPOSALS_PER_MEMBER_MAX)
         )
@@ -102,6 +103,7 @@ class Approvals:
         self._cpu_meter = CpuMeter(resources.environment.get_cpu_time)
 
     def start(self) -> None:
+        self._children.start()
         self._resources.transport.register(RequestApproval, self._handle_proposal)
         self._resources.transport.register(ProposeAttempt, self._handle_attempt)
         self._resources.transport.register(PreviewDecision, self._handle_preview)
@@ -140,6 +142,8 @@ class Approvals:
             approval = self._find_approval(entry, attempt) or await self._approve_run(
                 entry, proposal, start_permit_write
             )
+        if isinstance(approval, str):
+            raise ConflictError(f"{self._resources.member} has not approved the run yet")
         grant = await self._permits.grant_permit(peer, request, *writes)
         return replace(grant, approval=self._create_reply(approval))
 
@@ -166,20 +170,20 @@ class Approvals:
         pin, decision = decode(pin_record.value, SlotRecord), decode(record.value, DecisionRecord)
         return _create_approval(entry, attempt.slot, pin, decision)
 
-    def _create_reply(self, approval: Approval | None) -> ApprovalReply:
-        return ApprovalReply(
-            None if approval is None else self._resources.signer.sign(approval),
-            self._resources.environment.node.index,
-            self._cpu_meter.is_busy(asyncio.get_running_loop().time()),
-        )
+    def _create_reply(self, approval: Approval | WaitReason) -> ApprovalReply:
+        index = self._resources.environment.node.index
+        is_busy = self._cpu_meter.is_busy(asyncio.get_running_loop().time())
+        if isinstance(approval, str):
+            return ApprovalReply(None, index, is_busy, approval)
+        return ApprovalReply(self._resources.signer.sign(approval), index, is_busy)
 
     async def _approve_run(
         self,
         entry: SignedContract,
         request: RequestApproval,
         start_permit_write: Callable[[DecisionRecord, SlotRecord], None] | None = None,
-    ) -> Approval | None:
-        """Return None while an officer has to decide.
+    ) -> Approval | WaitReason:
+        """Return the approval, or what it waits for. That of a standing contract pins nothing.
 
         `start_permit_write` is called in time to share a sync with a rule's approval.
         """
@@ -189,11 +193,18 @@ class Approvals:
         assessment = await self._decisions.assess_contract(entry)
         current_tables = await tables_future
         tables = await self._stale_pins.choose_tables(entry.contract, current_tables)
+        if entry.contract.parent is not None and not covers_window(entry.contract, member, tables):
+            tables = current_tables  # Staleness never overrides `complete_through`.
 
         decision = assessment.decision
         if decision is None and tables:
             check_columns(self._resources.member, entry.contract, tables)
             await check_catalog_is_current(resources, entry.contract, tables)
+        if entry.contract.parent is not None:
+            derived = await self._children.assess_child(entry, request, assessment, tables)
+            if isinstance(derived, str):
+                return derived
+            assessment = derived
         if decision is not None:
             check_approved(member, decision)
             stored = await resources.ledger.read(get_guard_keys(decision))
@@ -213,7 +224,7 @@ class Approvals:
                 raise ConflictError(f"an officer of {member} has to decide the contract")
             check_columns(self._resources.member, entry.contract, tables)
             await self._request_review(entry, request.run_id, assessment)
-            return None
+            return "review"
         else:
             records, appends = self._propose_decision(entry, request, assessment.proposal, tables)
             resources.charge_records([entry.contract.requester], [*records, *appends])
@@ -224,6 +235,8 @@ class Approvals:
             decision = decode(chosen[0].value, DecisionRecord)
             check_approved(member, decision)
             self._contracts.cache_contract(entry)
+        if entry.contract.is_parent:
+            return _create_approval(entry, 0, SlotRecord(request.run_id, {}), decision)
         slot, pin = await self._pin_run(entry, request, tables)
         if entry.contract.reuse and set(pin.snapshots.values()) <= {
             table.snapshot_id for table in current_tables.values()
@@ -321,7 +334,7 @@ class Approvals:
         record, appends = self._decisions.create_records(entry, proposal)
         appends.append(self._contracts.create_record(entry))
         proposals = [record]
-        if proposal.is_approved and not request.slot:
+        if proposal.is_approved and not request.slot and not entry.contract.is_parent:
             # Sharing the round with the decision lets `_pin_run` find slot 0 already chosen.
             pin = self._create_pin(entry.contract, request.run_id, tables)
             proposals.append(resources.create_record(get_slot_key(entry.contract_id, 0), pin))
@@ -344,9 +357,4 @@ class Approvals:
             pin = decode(record.value, SlotRecord)
             if pin.run_id == request.run_id:
                 return slot, pin
-        raise RefusedError(
-            RefusalReason.RUN_LIMIT_REACHED,
-            resources.member,
-            f"the contract allows {contract.max_runs} run(s), and all are used. "
-            "Submit a new contract, with a higher max_runs if necessary.",
-        )
+        raise create_run_limit_error(resources.member, contract.max_runs)

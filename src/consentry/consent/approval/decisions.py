@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from consentry.consent.approval.endorsements import get_endorsement_prefix, list_endorsements
 from consentry.consent.approval.policies import Policies
 from consentry.consent.approval.schemas import find_rebound_column
-from consentry.consent.contracts import SignedContract
+from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.resources import Resources
 from consentry.consent.scopes import (
     get_generation,
@@ -21,7 +21,7 @@ from consentry.consent.scopes import (
 )
 from consentry.ledger.interface import GuardError, Record, get_next_void_key
 from consentry.model.encoding import compute_digest, decode, encode
-from consentry.model.errors import UnavailableError
+from consentry.model.errors import RefusedError, UnavailableError
 from consentry.policy.document import Policy, Template
 from consentry.policy.evaluation import (
     EVALUATION_VERSION,
@@ -33,7 +33,13 @@ from consentry.policy.evaluation import (
 )
 from consentry.policy.guards import create_form_request
 from consentry.policy.retention import iter_terms
-from consentry.protocol.approving import check_approved, get_coverage_end, renew_approval
+from consentry.protocol.approving import (
+    NO_LONGER_APPROVED,
+    check_approved,
+    get_coverage_end,
+    inherit_approval,
+    renew_approval,
+)
 from consentry.wire.consent import MEMBER_SCOPE_KINDS, Scope, get_origin_id
 from consentry.wire.contract import Contract
 from consentry.wire.records import (
@@ -93,8 +99,9 @@ class Assessment:
 
 
 class Decisions:
-    def __init__(self, resources: Resources, policies: Policies) -> None:
+    def __init__(self, resources: Resources, contracts: Contracts, policies: Policies) -> None:
         self._resources = resources
+        self._contracts = contracts
         self._policies = policies
 
     async def assess_contract(
@@ -260,12 +267,17 @@ class Decisions:
         contract_id, contract = entry.contract_id, entry.contract
         key = get_sequence_key(get_decision_prefix(contract_id), number)
         record = self._resources.create_record(
-            key, proposal, topic=AUDIT_TOPIC, subject=contract_id
+            key, proposal, topic=AUDIT_TOPIC, subject=entry.public_id
         )
         if not proposal.is_approved:
             return record, [Record(**get_audit_index_fields("kind=rejection", record.time))]
         coverage = CoverageRecord(
-            contract_id, contract.title, contract.requester, proposal.escrows, proposal.scopes
+            contract_id,
+            contract.title,
+            contract.requester,
+            proposal.escrows,
+            proposal.scopes,
+            is_child=contract.parent is not None,
         )
         # A revocation must find the contract for as long as an escrow may keep what it added.
         ends = (contract.expires_at + term.retention_seconds for term in proposal.retention)
@@ -278,7 +290,7 @@ class Decisions:
                 encode(coverage),
                 coverage_end,
                 topic=COVERAGE_TOPIC,
-                subject=contract_id,
+                subject=entry.public_id,
             )
         ]
         # Rounded up to a whole day, so that most approvals repeat a record that is already stored.
@@ -338,6 +350,7 @@ class Decisions:
             if is_evaluated(decision, policy_version) and not is_outdated:
                 return decision
             proposal = await self._reevaluate(entry, decision, has_new_uses=is_outdated)
+            proposal = await self._apply_parent(contract, proposal, is_optional=is_optional)
             if is_outdated and proposal == decision:
                 return decision
             if is_optional:
@@ -348,6 +361,38 @@ class Decisions:
             added_scopes = [item for item in scopes if item not in decision.scopes]
             with suppress(GuardError):  # The next evaluation reads the revocation.
                 record = await self._decide_renewal(*records, added_scopes)
+
+    async def get_current_approval(
+        self, entry: SignedContract, policy_version: int, *, is_optional: bool = False
+    ) -> DecisionRecord:
+        """Like `get_approval`, with the column uses that this release finds."""
+        contract = await self._contracts.plans.add_current_uses(entry.contract_id, entry.contract)
+        return await self.get_approval(entry, policy_version, contract, is_optional=is_optional)
+
+    async def derive_child_decision(
+        self, entry: SignedContract, parent_approval: DecisionRecord
+    ) -> DecisionRecord:
+        """Return a child's first decision: the renewal of its parent's with the child's values."""
+        proposal = await self._reevaluate(entry, parent_approval)
+        refusal = "its policy does not approve the parameter values of this run"
+        proposal = replace(proposal, message=proposal.message.replace(NO_LONGER_APPROVED, refusal))
+        return await self._apply_parent(entry.contract, proposal)
+
+    async def _apply_parent(
+        self, contract: Contract, proposal: DecisionRecord, *, is_optional: bool = False
+    ) -> DecisionRecord:
+        """P5: a child is approved under a policy only if its parent's approval is renewed too."""
+        if contract.parent is None or not proposal.is_approved:
+            return proposal
+        parent, version = await self._contracts.get_parent(contract), proposal.policy_version
+        try:
+            approval = await self.get_current_approval(parent, version, is_optional=is_optional)
+        except RefusedError as error:
+            message = str(error).removeprefix(f"{self._resources.member} refused the contract: ")
+            return replace(
+                proposal, is_approved=False, reason=error.reason, message=message, escrows=()
+            )
+        return inherit_approval(proposal, approval)
 
     async def preview_approval(
         self, entry: SignedContract, decision: DecisionRecord, policy_version: int
@@ -390,7 +435,8 @@ class Decisions:
         resources, ledger = self._resources, self._resources.ledger
         if not added_scopes:
             return (await ledger.decide([record], index_records))[0]
-        key = f"{RENEWAL_GROUP}/{record.subject}/{resources.environment.create_id()}"
+        contract_id = record.key.split("/")[1]
+        key = f"{RENEWAL_GROUP}/{contract_id}/{resources.environment.create_id()}"
         marker = resources.create_record(key, added_scopes, group=RENEWAL_GROUP)
         # Either this append sees the revocation, or the revocation sees the marker.
         await ledger.append([marker], [item.revocation_key for item in added_scopes])

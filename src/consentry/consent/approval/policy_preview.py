@@ -24,7 +24,6 @@ from consentry.wire.api import AffectedContract, AffectedContracts, PolicyPrevie
 from consentry.wire.records import (
     AUDIT_TOPIC,
     COVERAGE_TOPIC,
-    CoverageRecord,
     DecisionRecord,
     PermitRecord,
 )
@@ -128,7 +127,7 @@ class PolicyPreviews:
         cursor = (resources.environment.get_time(), "")
         async for page in resources.iter_pages(COVERAGE_TOPIC, cursor=cursor):
             for record in page:
-                contract_id = decode(record.value, CoverageRecord).contract_id
+                contract_id = record.subject  # For a child, that of its standing contract
                 if contract_id in seen_ids:
                     continue
                 seen_ids.add(contract_id)

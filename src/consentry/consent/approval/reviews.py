@@ -342,6 +342,10 @@ class Reviews:
             raise PermissionDeniedError(
                 f"{member} only hosts contract {contract_id} and is not one of its approvers"
             )
+        if entry.contract.parent is not None:
+            raise PermissionDeniedError(
+                f"{contract_id} is one run of standing contract {entry.public_id}; decide that one"
+            )
         return entry
 
     async def _wait_for_contract(self, contract_id: str) -> SignedContract:

@@ -161,8 +161,7 @@ class Validity:
 
     async def _record_renewal(self, contract_id: str, policy_version: int) -> DecisionRecord:
         entry = await self._contracts.get_contract(contract_id)
-        contract = await self._contracts.plans.add_current_uses(contract_id, entry.contract)
-        return await self._decisions.get_approval(entry, policy_version, contract)
+        return await self._decisions.get_current_approval(entry, policy_version)
 
     async def _handle_request(
         self, peer: Peer, request: PreviewDeliveries

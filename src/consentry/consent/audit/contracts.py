@@ -10,7 +10,7 @@ from consentry.consent.contracts import get_contract_key
 from consentry.ir.plan import Parameter
 from consentry.ledger.interface import Record
 from consentry.model.encoding import decode
-from consentry.wire.contract import DeliveryTerms
+from consentry.wire.contract import DeliveryTerms, Parent
 from consentry.wire.records import DecisionRecord, get_sequence_key
 from consentry.wire.signing import Signed
 from consentry.wire.views import AuditedContract, AuditRecord
@@ -29,6 +29,7 @@ class _ContractHeader(Struct, frozen=True):
     recipients: tuple[str, ...]
     parameters: tuple[Parameter, ...] = ()
     deliver: DeliveryTerms | None = None
+    parent: Parent | None = None
 
 
 async def add_contracts(
@@ -39,18 +40,29 @@ async def add_contracts(
     decision_keys = {item: get_sequence_key(get_decision_prefix(item), 0) for item in contract_ids}
     decisions = await read_records(decision_keys.values())
     contracts: dict[str | None, AuditedContract] = {}
+    parent_ids: dict[str | None, str] = {}
     for start in range(0, len(contract_ids), CONTRACTS_PER_READ):
         group = contract_ids[start : start + CONTRACTS_PER_READ]
         records = await read_records(map(get_contract_key, group))
         for contract_id in group:
             if (record := records.get(get_contract_key(contract_id))) is not None:
                 decision = decisions.get(decision_keys[contract_id])
-                contracts[contract_id] = _describe_contract(record, decision)
-    return [replace(item, contract=contracts.get(item.contract_id)) for item in items]
+                header = decode(decode(record.value, Signed).payload, _ContractHeader)
+                contracts[contract_id] = _describe_contract(header, decision)
+                if header.parent is not None:
+                    parent_ids[contract_id] = header.parent.contract_id
+    return [
+        replace(
+            item,
+            contract=contracts.get(item.contract_id),
+            contract_id=parent_ids.get(item.contract_id, item.contract_id),
+            child_contract_id=item.contract_id if item.contract_id in parent_ids else None,
+        )
+        for item in items
+    ]
 
 
-def _describe_contract(record: Record, decision_record: Record | None) -> AuditedContract:
-    header = decode(decode(record.value, Signed).payload, _ContractHeader)
+def _describe_contract(header: _ContractHeader, decision_record: Record | None) -> AuditedContract:
     approved_by: tuple[str, ...] = ()
     if decision_record and (decision := decode(decision_record.value, DecisionRecord)).is_approved:
         approved_by = decision.officers or (f"rule:{decision.rule}",)

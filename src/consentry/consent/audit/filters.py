@@ -10,7 +10,7 @@ from consentry.model.identity import User
 # A kind that is missing here is accepted once a record has it.
 AUDIT_KINDS = (
     *("release", "estimate", "precondition", "target_size", "join_keys", "key_check", "delivery"),
-    *("comparison", "eviction", "webhook_added", "webhook_removed"),
+    *("comparison", "schedule_ended", "eviction", "webhook_added", "webhook_removed"),
     *("approval", "rejection", "endorsement", "void_endorsement", "permit", "deletion"),
     *("revocation", "revocation_acknowledgment", "reinstatement", "policy", "policy_proposal"),
     *("table_load", "table_undo", "table_add_column", "table_delete", "table_drop"),

@@ -83,6 +83,7 @@ def _read_decision(record: Record) -> _Fields:
         details["is_reevaluation"] = True
     return {
         "kind": "approval" if decision.is_approved else "rejection",
+        "contract_id": record.key.split("/")[1],
         "user": None if is_reevaluation else ", ".join(decision.officers) or None,
         "details": details,
     }
@@ -99,6 +100,7 @@ def _read_permit(record: Record) -> _Fields:
         details["proxy"] = attempt.proxy
     return {
         "kind": "permit",
+        "contract_id": attempt.contract_id,
         "run_id": attempt.run_id,
         "attempt_id": attempt.attempt_id,
         "destination": attempt.recipient and attempt.recipient.partition("/")[0],
@@ -157,7 +159,7 @@ def _read_deletion(record: Record) -> _Fields:
     signed = decode(record.value, Signed)
     receipt = decode(signed.payload, DeletionReceipt)
     details = {"escrow": signed.member, "object_ids": receipt.object_ids}
-    return {"kind": "deletion", "details": details}
+    return {"kind": "deletion", "contract_id": receipt.contract_id, "details": details}
 
 
 def _read_event(record: Record) -> _Fields:

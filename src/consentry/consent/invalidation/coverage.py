@@ -80,6 +80,7 @@ class Coverage:
     ) -> RevocationPreview:
         """Return the approved and the pending contracts that a revocation of `target` ends."""
         covered = await list_covered_contracts(self._resources, target, on_page)
+        covered = [item for item in covered if not item.is_child]
         pending = [entry async for entry in self.iter_pending(target.scope)]
         approved = [item for item in covered if await self._is_ended_by(item.contract_id, target)]
         limit = _LISTED_CONTRACT_COUNT_MAX

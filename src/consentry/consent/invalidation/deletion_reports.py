@@ -57,6 +57,7 @@ class DeletionReports:
         if signed.member != escrow or not is_escrow:
             raise PermissionDeniedError(f"{escrow} is not an escrow of {contract_id}")
         key = f"deletion/{contract_id}/{escrow}/{signed.digest[:16]}"
-        record = resources.create_record(key, signed, topic=AUDIT_TOPIC, subject=contract_id)
+        subject = self._contracts.find_public_id(contract_id)
+        record = resources.create_record(key, signed, topic=AUDIT_TOPIC, subject=subject)
         resources.charge_records(members, [record])
         return record

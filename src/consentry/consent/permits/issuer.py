@@ -112,7 +112,7 @@ class Permits:
         if policy.version == 0:
             policy = await self._policies.get_policy()
         while True:
-            decision = await self._get_approval(entry, policy.version)
+            decision = await self._decisions.get_current_approval(entry, policy.version)
             # The guard stops a decision from before a hold, and this one that followed it unseen.
             await resources.hold.check_contract(peer.member, contract, decision.void_number)
             state = IssuerState(
@@ -182,7 +182,7 @@ class Permits:
         resources, attempt = self._resources, guarded.record.attempt
         key = get_permit_key(attempt.attempt_id, guarded.variant)
         record = resources.create_record(
-            key, guarded.record, group=PERMIT_GROUP, topic=AUDIT_TOPIC, subject=attempt.contract_id
+            key, guarded.record, group=PERMIT_GROUP, topic=AUDIT_TOPIC, subject=entry.public_id
         )
         records = [record]
         resources.charge_records([attempt.holder.member, entry.contract.requester], records)
@@ -198,14 +198,6 @@ class Permits:
             return []
 
         return PermitWrite(guarded, resources.tasks.start(append_record()))
-
-    async def _get_approval(
-        self, entry: SignedContract, policy_version: int, *, is_optional: bool = False
-    ) -> DecisionRecord:
-        contract = await self._contracts.plans.add_current_uses(entry.contract_id, entry.contract)
-        return await self._decisions.get_approval(
-            entry, policy_version, contract, is_optional=is_optional
-        )
 
     async def _find_pin(self, attempt: Attempt) -> SlotRecord | None:
         key = get_slot_key(attempt.contract_id, attempt.slot)
@@ -234,7 +226,7 @@ class Permits:
                 decision = None
                 with suppress(RefusedError):
                     is_optional = attempt.kind == "execution"  # The escrow can recompute the step.
-                    decision = await self._get_approval(
+                    decision = await self._decisions.get_current_approval(
                         entry, policy_version, is_optional=is_optional
                     )
                 origins[origin_id] = OriginApproval(entry.contract, decision)

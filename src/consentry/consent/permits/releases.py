@@ -6,6 +6,7 @@ from functools import partial
 from itertools import starmap
 
 from consentry.consent.approval.decisions import get_decision_prefix
+from consentry.consent.contracts import Contracts
 from consentry.consent.messages import FenceAttempts, StopRelease
 from consentry.consent.permits.open_permits import get_permit_key
 from consentry.consent.resources import Resources
@@ -53,8 +54,9 @@ class OpenRelease:
 
 
 class ReleaseLog:
-    def __init__(self, resources: Resources) -> None:
+    def __init__(self, resources: Resources, contracts: Contracts) -> None:
         self._resources = resources
+        self._contracts = contracts
         self._open_releases: dict[str, OpenRelease] = {}
         self._permit_sets: dict[str, PermitSet] = {}  # Of `_open_releases`
 
@@ -184,7 +186,7 @@ class ReleaseLog:
                 item,
                 group=group,
                 topic=AUDIT_TOPIC,
-                subject=item.contract_id,
+                subject=self._contracts.find_public_id(item.contract_id),
             )
             for item in releases
         ]

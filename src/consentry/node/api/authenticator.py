@@ -29,6 +29,8 @@ def find_token_id(request: web.Request) -> str | None:
 class Authenticator:
     def __init__(self, context: "NodeContext") -> None:
         self.tokens = TokenStore(context.environment, context.ledger, context.config.directory)
+        self._schedules = context.services.schedules
+        self._schedules.is_analyst = self.tokens.has_analyst_token
         self.oidc: OidcProvider | None = None
         if context.config.oidc is not None:
             # A node without a provider does not spend memory on PyJWT.
@@ -39,5 +41,8 @@ class Authenticator:
     async def authenticate(self, request: web.Request, *, needs_quorum: bool = True) -> User:
         token = get_bearer_token(request)
         if self.oidc is not None and not token.startswith(TOKEN_PREFIX):
-            return await self.oidc.authenticate(token)
+            user = await self.oidc.authenticate(token)
+            if "analyst" not in user.roles:
+                self._schedules.report_lost_role(user.name)
+            return user
         return await self.tokens.authenticate(token, needs_quorum=needs_quorum)

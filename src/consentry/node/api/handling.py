@@ -12,7 +12,7 @@ import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler
 
-from consentry.contracts.drafts import parse_draft
+from consentry.contracts.drafts import parse_draft, parse_run_request
 from consentry.contracts.table_rules import ColumnRequest, DeletionRequest
 from consentry.ledger.requests import RecordedOutcome
 from consentry.model import errors
@@ -31,6 +31,7 @@ from consentry.wire.api import (
     ErrorResponse,
     RejectRequest,
     RevokeRequest,
+    StartRunRequest,
 )
 from consentry.wire.contract import ContractDraft
 
@@ -70,6 +71,7 @@ _UNDECIDED_ERRORS = (
 _DOCUMENT_PARSERS: dict[type, Callable[[bytes], object]] = {
     ContractDraft: parse_draft,
     Policy: parse_policy,
+    StartRunRequest: parse_run_request,
 }
 
 

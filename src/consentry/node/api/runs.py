@@ -7,10 +7,10 @@ from consentry.contracts.repetition import DraftForm, create_form, restore_draft
 from consentry.model.encoding import compute_digest
 from consentry.node.api.contract_ids import resolve_contract_id
 from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
-from consentry.wire.api import Name, Page, WaitSeconds
+from consentry.wire.api import Name, Page, StartRunRequest, WaitSeconds
 from consentry.wire.contract import ContractDraft
 from consentry.wire.storage import Catalog
-from consentry.wire.views import Explanation, RunStatus
+from consentry.wire.views import Explanation, RunSequence, RunStatus
 
 router = Router()
 
@@ -69,13 +69,32 @@ async def submit_contract(
 
 
 @router.route("POST", "/v1/contracts/{contract_id}/runs", decides_outcome=False)
-async def start_run(call: Call, contract_id: str, idempotency_key: Name | None = None) -> RunStatus:
-    """Start another run of a contract, within its `max_runs`."""
+async def start_run(
+    call: Call, contract_id: str, body: StartRunRequest, idempotency_key: Name | None = None
+) -> RunStatus:
+    """Start another run of a contract, within its `max_runs` and its `run_parameters`."""
     key = _get_key(call, idempotency_key, contract_id)
     contract_id = await resolve_contract_id(call, contract_id)
     return await call.context.services.gateway.start_run(
-        call.user, contract_id, key, call.request_id, call.outcome
+        call.user, contract_id, key, call.request_id, call.outcome, body.parameters
     )
+
+
+@router.route("GET", "/v1/contracts/{contract_id}/runs")
+async def list_contract_runs(
+    call: Call,
+    contract_id: str,
+    after: Name | None = None,
+    limit: Limit = 100,
+    wait_seconds: WaitSeconds = 0,
+) -> RunSequence:
+    """List a contract's runs in order, from the one that follows the run id `after`.
+
+    If there is none, the response waits up to `wait_seconds` for it.
+    """
+    contract_id = await resolve_contract_id(call, contract_id)
+    gateway = call.context.services.gateway
+    return await gateway.list_contract_runs(call.user, contract_id, after, limit, wait_seconds)
 
 
 @router.route("GET", "/v1/runs")

@@ -24,6 +24,7 @@ from consentry.transport.tls import set_abortive_close
 
 ROUTE_MODULES = (
     "runs",
+    "schedules",
     "results",
     "reviews",
     "revocations",

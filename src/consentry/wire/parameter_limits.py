@@ -1,4 +1,4 @@
-"""A template's limits on the value of one parameter."""
+"""The limits on the value of one parameter, in a template or a standing contract."""
 
 import datetime
 import math
@@ -9,9 +9,8 @@ from typing import Any
 
 from msgspec import Struct
 
-from consentry.contracts.validation import check_range
 from consentry.model.conversion import describe_value
-from consentry.model.errors import InvalidPolicyError
+from consentry.model.errors import InvalidRequestError
 
 # Forms that Python and DuckDB read as the same point in time, whichever type DuckDB casts them to.
 _TIME_TEXT = re.compile(r"\d{4}-\d\d-\d\d(?:[T ]\d\d:\d\d:\d\d(?:\.\d{1,6})?(?:Z|\+00:00)?)?")
@@ -55,6 +54,15 @@ class ParameterLimits(Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
             outer is None or other._allows_item(inner) for outer, inner in bounds
         )
 
+    def describe_values(self) -> str:
+        terms = [
+            *([] if self.values is None else [f"only {', '.join(map(repr, self.values))}"]),
+            *([] if self.min is None else [f"at least {self.min}"]),
+            *([] if self.max is None else [f"at most {self.max}"]),
+            *([] if self.max_items is None else [f"up to {self.max_items:,} items"]),
+        ]
+        return " and ".join(terms) or "any value"
+
     def _allows_item(self, item: Any) -> bool:
         key = _get_sort_key(item)
         if self.values is not None and not any(_is_equal(item, allowed) for allowed in self.values):
@@ -66,11 +74,15 @@ class ParameterLimits(Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
 
 def normalize_limits(path: str, limits: ParameterLimits) -> ParameterLimits:
     """Validate `limits`, and return them with values that survive JSON and MessagePack."""
-    check_range(f"{path}.max_items", limits.max_items)
+    if limits.max_items is not None and not 1 <= limits.max_items < 2**63:
+        raise InvalidRequestError(
+            f"{path}.max_items: expected an integer from 1 to {2**63 - 1:,}, "
+            f"got {describe_value(limits.max_items)}"
+        )
     minimum = _normalize_bound(f"{path}.min", limits.min)
     maximum = _normalize_bound(f"{path}.max", limits.max)
     if None not in (minimum, maximum) and not _is_ordered(*map(_get_sort_key, (minimum, maximum))):
-        raise InvalidPolicyError(f"{path}: no value lies between {minimum} and {maximum}")
+        raise InvalidRequestError(f"{path}: no value lies between {minimum} and {maximum}")
     values = limits.values
     if values is not None:
         items = values if isinstance(values, list) else [values]
@@ -83,7 +95,7 @@ def _normalize_bound(path: str, bound: Any) -> Any:
         return None
     value = _normalize_value(path, bound)
     if _get_sort_key(value) is None:
-        raise InvalidPolicyError(
+        raise InvalidRequestError(
             f"{path}: expected a number, date or UTC timestamp, got {describe_value(bound)}"
         )
     return value
@@ -101,7 +113,7 @@ def _normalize_value(path: str, value: Any) -> Any:
             return float(value)
         case datetime.date():
             return value.isoformat()
-    raise InvalidPolicyError(
+    raise InvalidRequestError(
         f"{path}: expected text, a Boolean, a 64-bit number or a date, got {describe_value(value)}"
     )
 

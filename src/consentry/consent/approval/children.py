@@ -1,0 +1,118 @@
+"""What an approver checks and records before it decides the child contract of a standing run."""
+
+from collections.abc import Mapping
+
+from msgspec.structs import replace
+
+from consentry.consent.approval.decisions import Assessment, Decisions
+from consentry.consent.contracts import Contracts, SignedContract
+from consentry.consent.messages import RequestApproval
+from consentry.consent.notifications import notify_requester
+from consentry.consent.resources import Resources
+from consentry.contracts.standing import get_window_end
+from consentry.ledger.interface import CATALOG_PREFIX, Record
+from consentry.model.encoding import decode
+from consentry.model.errors import PermissionDeniedError, RefusalReason, RefusedError
+from consentry.policy.children import verify_child
+from consentry.protocol.approving import check_unrevoked, create_run_limit_error, get_guard_keys
+from consentry.wire.contract import Contract
+from consentry.wire.records import SlotRecord, get_sequence_key, get_slot_key
+from consentry.wire.storage import TableInfo
+from consentry.wire.views import WaitReason
+
+# Ends the message of a refusal that every later run of the standing contract would get too.
+PARENT_REFUSAL_SUFFIX = " The standing contract has no further run."
+_WAITING_COUNT_MAX = 10_000  # Per requester. A run that is not notified still polls.
+
+
+def covers_window(contract: Contract, member: str, tables: Mapping[str, TableInfo]) -> bool:
+    """Return whether no table of `member` is declared incomplete for the window of `contract`."""
+    if (end := get_window_end(contract)) is None:
+        return True
+    times = (
+        tables[name].complete_through for name in contract.get_tables(member) if name in tables
+    )
+    return all(time.timestamp() >= end for time in times if time is not None)
+
+
+class Children:
+    def __init__(self, resources: Resources, contracts: Contracts, decisions: Decisions) -> None:
+        self._resources = resources
+        self._contracts = contracts
+        self._decisions = decisions
+        self._waiting_ids: dict[str, dict[str, None]] = {}  # By requester: until the next load
+
+    def start(self) -> None:
+        self._resources.ledger.add_listener(CATALOG_PREFIX, self._notify_waiting)
+
+    async def assess_child(
+        self,
+        entry: SignedContract,
+        request: RequestApproval,
+        assessment: Assessment,
+        tables: Mapping[str, TableInfo],
+    ) -> Assessment | WaitReason:
+        """Return `assessment` with what the parent's approval allows, or what the run waits for."""
+        member, contract = self._resources.member, entry.contract
+        if assessment.decision is not None:
+            is_pinned = self._resources.ledger.get_local(get_slot_key(entry.contract_id, 0))
+            if assessment.decision.is_approved and not is_pinned:
+                return self._find_wait_reason(entry, tables) or assessment
+            return assessment
+        parent = await self._contracts.get_parent(contract)
+        verify_child(parent.contract_id, parent.contract, contract)
+        try:
+            version = assessment.proposal.policy_version
+            approval = await self._decisions.get_current_approval(parent, version)
+            stored = await self._resources.ledger.read(get_guard_keys(approval))
+            check_unrevoked(member, approval, list(stored))
+        except RefusedError as error:
+            raise RefusedError(error.reason, member, f"{error}{PARENT_REFUSAL_SUFFIX}") from None
+        proposal = await self._decisions.derive_child_decision(entry, approval)
+        if proposal.is_approved:
+            if (reason := self._find_wait_reason(entry, tables)) is not None:
+                return reason
+            await self._claim_slot(entry, request)
+        evaluation = replace(assessment.evaluation, action="approve")
+        return Assessment(evaluation, assessment.policy, proposal, None, None)
+
+    def _find_wait_reason(
+        self, entry: SignedContract, tables: Mapping[str, TableInfo]
+    ) -> WaitReason | None:
+        """After `complete_through`, the requester is notified of the next table change."""
+        if (get_window_end(entry.contract) or 0) > self._resources.environment.get_time():
+            return "window"
+        if covers_window(entry.contract, self._resources.member, tables):
+            return None
+        contract_ids = self._waiting_ids.setdefault(entry.contract.requester, {})
+        if len(contract_ids) < _WAITING_COUNT_MAX:
+            contract_ids[entry.contract_id] = None
+        return "complete_through"
+
+    def _notify_waiting(self, _: Record) -> None:
+        waiting_ids, self._waiting_ids = self._waiting_ids, {}
+        for requester, contract_ids in waiting_ids.items():
+            notify_requester(self._resources, requester, list(contract_ids))
+
+    async def _claim_slot(self, entry: SignedContract, request: RequestApproval) -> None:
+        """P1: one of the parent's slots, and its window, are the child's before any decision."""
+        resources, parent, slot = self._resources, entry.contract.parent, request.parent_slot
+        assert parent is not None
+        if slot is None:
+            raise PermissionDeniedError("the run of a standing contract names no slot of it")
+        if slot >= parent.max_runs:
+            raise create_run_limit_error(resources.member, parent.max_runs)
+        keys = [get_slot_key(parent.contract_id, slot)]
+        if parent.is_scheduled:
+            end = get_window_end(entry.contract) or 0
+            keys.append(get_sequence_key(f"window/{parent.contract_id}/", end))
+        claim = SlotRecord(request.run_id, {}, child_id=entry.contract_id)
+        records = [resources.create_record(key, claim) for key in keys]
+        resources.charge_records([entry.contract.requester], records)
+        chosen = await resources.ledger.decide(records)
+        if any(decode(item.value, SlotRecord).child_id != entry.contract_id for item in chosen):
+            raise RefusedError(
+                RefusalReason.RUN_LIMIT_REACHED,
+                resources.member,
+                f"another run of the standing contract has its slot {slot} or its window",
+            )

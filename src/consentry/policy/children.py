@@ -1,0 +1,64 @@
+"""Decides whether a child contract stays within the standing contract that it names."""
+
+from typing import Any
+
+from consentry.contracts.parameters import create_parameters, get_python_value
+from consentry.contracts.standing import create_child, get_window_end, get_windows
+from consentry.ir.plan import PlanRequest
+from consentry.model.errors import InvalidContractError
+from consentry.policy.parameter_uses import is_converted_to_text, is_only_searched, is_used_as_list
+from consentry.wire.contract import Contract
+from consentry.wire.parameter_limits import ParameterLimits
+
+
+def is_within_limits(
+    computation: PlanRequest, name: str, value: Any, limits: ParameterLimits
+) -> bool:
+    """Return whether `limits` allow `value` in each way in which the SQL uses `$name`."""
+    return limits.allows_value(
+        value,
+        is_used_as_list=is_used_as_list(computation, name.lower()),
+        is_converted_to_text=is_converted_to_text(computation, name.lower()),
+        is_only_searched=is_only_searched(computation, name.lower()),
+    )
+
+
+def verify_child(parent_id: str, parent: Contract, child: Contract) -> None:
+    """P1: raise `InvalidContractError` unless the approval of `parent` can cover `child`.
+
+    The caller compares the window with its clock, and the child's plan with its flows.
+    """
+    # 1. Every term but the values and the validity is the parent's, including the flows.
+    if parent.standing is None or parent.parent is not None or child.parent is None:
+        raise InvalidContractError(f"contract {parent_id} is not a standing contract")
+    is_scheduled = child.parent.is_scheduled
+    arguments = child.parameters, child.created_at, child.nonce
+    if child != create_child(parent_id, parent, *arguments, is_scheduled=is_scheduled):
+        raise InvalidContractError(f"the run has other terms than standing contract {parent_id}")
+    # 2. The schedule starts the run, or else the parent lets an analyst start it.
+    limits = parent.standing.run_parameters
+    if not (parent.schedule if is_scheduled else limits):
+        missing = "schedule" if is_scheduled else "run_parameters, so only its schedule starts runs"
+        raise InvalidContractError(f"the contract has no {missing}")
+    # 3. The window is one of the schedule's. An analyst may also use the one before the first.
+    expected = {item.name: item for item in parent.parameters}
+    if parent.schedule is not None:
+        windows, end = get_windows(parent), get_window_end(child)
+        first_end = windows.ends.start - (0 if is_scheduled else windows.ends.step)
+        if end is None or end not in range(first_end, windows.ends.stop, windows.ends.step):
+            raise InvalidContractError("$window_end is not the end of a window of the schedule")
+        expected |= {item.name: item for item in create_parameters(windows.get_values(end))}
+    # 4. Each other value is the parent's, or within its limits.
+    if [item.name for item in child.parameters] != list(expected):
+        raise InvalidContractError("the run has other parameters than its contract")
+    for item in child.parameters:
+        if item == expected[item.name]:
+            continue
+        if item.name not in limits:
+            raise InvalidContractError(f"parameters.{item.name}: is not among the run_parameters")
+        value = get_python_value(item)
+        if not is_within_limits(child.computation, item.name, value, limits[item.name]):
+            raise InvalidContractError(
+                f"parameters.{item.name}: {item.value[:80]} is outside its limits, which allow "
+                f"{limits[item.name].describe_values()}"
+            )

@@ -1,0 +1,95 @@
+"""Drafts the child contracts of a standing contract, and gives each run a slot of it."""
+
+import itertools
+from collections.abc import Mapping
+from typing import Any
+
+from consentry.consent.contracts import Contracts, SignedContract
+from consentry.consent.resources import Resources
+from consentry.contracts.parameters import create_parameters
+from consentry.contracts.standing import create_child, get_values, get_window_end, get_windows
+from consentry.model.conversion import suggest_name
+from consentry.model.encoding import decode
+from consentry.model.errors import InvalidContractError
+from consentry.policy.children import verify_child
+from consentry.wire.records import SlotRecord, get_sequence_number, get_slot_key, get_slot_prefix
+from consentry.wire.runs import SCHEDULE_GROUP, ChildRun, RunRecord, get_schedule_key
+
+
+def draft_child(
+    resources: Resources,
+    contracts: Contracts,
+    parent: SignedContract,
+    values: Mapping[str, Any],
+    window_index: int | None,
+) -> SignedContract:
+    """Without `window_index`, the run has the schedule's latest window, if there is a schedule."""
+    contract, now = parent.contract, resources.environment.get_time()
+    values = get_values(contract) | dict(values)
+    if contract.schedule is not None:
+        windows = get_windows(contract)
+        end = windows.get_latest_end(now) if window_index is None else windows.ends[window_index]
+        values |= windows.get_values(end)
+        now = max(now, end)
+    child = create_child(
+        parent.contract_id,
+        contract,
+        create_parameters(values),
+        min(now, contract.expires_at - 0.001),  # The run of an expired contract is refused.
+        resources.environment.create_id(),
+        is_scheduled=window_index is not None,
+    )
+    verify_child(parent.contract_id, contract, child)
+    return contracts.verify_contract(resources.signer.sign(child), resources.member)
+
+
+async def draft_requested_child(
+    resources: Resources, contracts: Contracts, parent: SignedContract, values: Mapping[str, Any]
+) -> SignedContract:
+    """Return the child of a run that an analyst starts, or raise `InvalidContractError`."""
+    terms = parent.contract.standing
+    names = {name.lower(): name for name in (terms.run_parameters if terms else ())}
+    if unknown := [name for name in values if name.lower() not in names]:
+        raise InvalidContractError(
+            f"parameters.{unknown[0][:80]}: is not among the contract's run_parameters; "
+            f"{suggest_name(unknown[0], names)}"
+        )
+    values = {names[name.lower()]: value for name, value in values.items()}
+    child = draft_child(resources, contracts, parent, values, None)
+    _, checks = await contracts.plans.plan_draft(child.contract.computation)
+    await resources.engine.check_constants(checks.constants, child.contract.parameters)
+    await contracts.plans.get_plan(child.contract_id, child.contract)
+    return child
+
+
+def describe_child(resources: Resources, entry: SignedContract) -> ChildRun | None:
+    if (parent := entry.contract.parent) is None:
+        return None
+    last = resources.ledger.get_last_local(get_slot_prefix(parent.contract_id))
+    end = get_window_end(entry.contract)
+    is_first = parent.is_scheduled and end == get_windows(entry.contract).ends.start
+    return ChildRun(parent.contract_id, get_sequence_number(last.key) + 1 if last else 0, is_first)
+
+
+async def register_child(resources: Resources, run: RunRecord) -> int:
+    """Return the run's slot of its standing contract. The first window's run starts the schedule.
+
+    Every node probes from the same slot, and no earlier one is free. So the slots have no gap,
+    and list each run once.
+    """
+    ledger, child = resources.ledger, run.child
+    assert child is not None
+    claim = SlotRecord(run.run_id, {}, child_id=run.contract_id)
+    for slot in itertools.count(child.first_slot):
+        key = get_slot_key(child.parent_id, slot)
+        if (record := ledger.get_local(key)) is None:
+            (record,) = await ledger.decide([resources.create_record(key, claim)])
+            await ledger.append([record])
+        if decode(record.value, SlotRecord).run_id == run.run_id:
+            break
+    key = get_schedule_key(child.parent_id)
+    if child.starts_schedule and ledger.get_local(key) is None:
+        group = SCHEDULE_GROUP
+        schedule = resources.create_record(key, run, group=group, topic=group, subject=run.user)
+        await ledger.append([schedule])
+    return slot

@@ -1,0 +1,339 @@
+"""Fires one run for each window of the member's schedules. Any node can fire any window.
+
+The id of a window's run derives from the window, and its record is write-once. So two nodes that
+fire one window start one run, and a stop takes the record of the next window.
+"""
+
+import asyncio
+import logging
+from bisect import bisect_left
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
+from dataclasses import dataclass, field
+
+from msgspec import Struct
+
+from consentry.consent.approval.children import PARENT_REFUSAL_SUFFIX
+from consentry.consent.contracts import Contracts, SignedContract
+from consentry.consent.resources import Resources
+from consentry.contracts.standing import get_windows
+from consentry.ledger.intents import Write
+from consentry.ledger.interface import CLOSED_PREFIX, Record
+from consentry.ledger.requests import UNRECORDED, RequestOutcome
+from consentry.model.encoding import compute_digest, decode
+from consentry.model.errors import (
+    ConflictError,
+    ConsentryError,
+    ErrorInfo,
+    NotFoundError,
+    RefusalReason,
+    RefusedError,
+    UnavailableError,
+)
+from consentry.model.identity import User
+from consentry.runs.children import draft_child, register_child
+from consentry.runs.coordination import Coordinator
+from consentry.runs.driver import commit_outcome
+from consentry.runs.open_runs import RUN_GROUP
+from consentry.runs.submissions import Submission, Submissions
+from consentry.runtime.tasks import Backoff, gather_or_cancel
+from consentry.wire.records import AUDIT_TOPIC, EventRecord
+from consentry.wire.runs import (
+    SCHEDULE_GROUP,
+    Outcome,
+    RefusedSubmission,
+    RunRecord,
+    get_outcome_key,
+    get_run_key,
+    get_schedule_key,
+)
+from consentry.wire.views import ScheduleInfo, ScheduleState
+
+# Later windows are fired as these finish, so an outage leaves a short queue.
+UNFINISHED_RUN_COUNT_MAX = 4
+_STANDBY_SECONDS = 2.0  # For each earlier node in the order of takeover
+_SLEEP_SECONDS_MAX = 30.0  # The clock may be corrected, and an outcome may arrive unnoticed.
+_REQUEST_ID = "schedule"  # All nodes' submissions of a window are copies of one request.
+_LOST_ROLE = "its user no longer has the analyst role"
+
+_logger = logging.getLogger(__name__)
+
+
+class _Refusal(Struct, frozen=True):
+    """The one field of an `Outcome` that a schedule reads."""
+
+    refusal: ErrorInfo | None = None
+
+
+@dataclass(slots=True)
+class _Schedule:
+    parent: SignedContract
+    first_run: RunRecord
+    ends: range
+    fired_count: int = 1  # A lower bound
+    changed: asyncio.Event = field(default_factory=asyncio.Event)
+
+    def get_run_id(self, index: int) -> str:
+        if index == 0:
+            return self.first_run.run_id
+        digest = compute_digest(("window", self.parent.contract_id, index))
+        return f"{self.parent.contract.requester}.{digest[:24]}"
+
+
+def _get_end_key(contract_id: str) -> str:
+    return f"event/schedule_ended.{contract_id}"
+
+
+async def _assume_role(_user: str, _since: float) -> bool:
+    return True
+
+
+class Schedules:
+    def __init__(
+        self,
+        resources: Resources,
+        contracts: Contracts,
+        coordinator: Coordinator,
+        submissions: Submissions,
+    ) -> None:
+        self._resources = resources
+        self._contracts = contracts
+        self._coordinator = coordinator
+        self._submissions = submissions
+        self._schedules: dict[str, _Schedule] = {}  # The open ones, by contract id
+        self._watchers: dict[str, asyncio.Event] = {}  # By the key of an awaited outcome
+        # Whether an analyst of some time still is one. The API server, which has tokens, sets it.
+        self.is_analyst: Callable[[str, float], Awaitable[bool]] = _assume_role
+
+    def start(self) -> None:
+        ledger = self._resources.ledger
+        ledger.add_listener(get_schedule_key(""), self._add_schedule)
+        ledger.add_listener(_get_end_key(""), self._observe_end)
+        ledger.add_listener(get_outcome_key(""), self._observe_outcome)
+        for record in ledger.list_open_local(SCHEDULE_GROUP):
+            self._add_schedule(record)
+
+    async def list_schedules(
+        self, user: User, cursor: tuple[float, str] | None = None, limit: int = 100
+    ) -> list[ScheduleInfo]:
+        """Return an analyst's own schedules, or the member's, newest first."""
+        user.require_role("analyst", "officer", "auditor")
+        records = await self._resources.ledger.list_records(
+            SCHEDULE_GROUP,
+            subject=user.name if user.roles.isdisjoint(("officer", "auditor")) else None,
+            cursor=cursor and (cursor[0], get_schedule_key(cursor[1])),
+            limit=limit,
+            is_descending=True,
+        )
+        return await gather_or_cancel(map(self._describe, records))
+
+    async def stop_schedule(
+        self, user: User, contract_id: str, outcome: RequestOutcome = UNRECORDED
+    ) -> ScheduleInfo:
+        """Return once no further window can be fired."""
+
+        async def find_schedule() -> Record:
+            record = await self._resources.find_record(get_schedule_key(contract_id))
+            if record is None:
+                member = self._resources.member
+                raise NotFoundError(f"{member} has no schedule of contract {contract_id!r}")
+            if record.subject != user.name:
+                user.require_role("officer")
+            return record
+
+        record = await outcome.decide_checks(find_schedule, Record)
+        schedule = await self._load_schedule(record)
+        await self._end_schedule(schedule, "stopped", f"{user.name} stopped it", user, outcome)
+        return await self._describe(record)
+
+    def report_lost_role(self, user: str) -> None:
+        """Stop the schedules of `user`, whose identity provider has withdrawn the analyst role."""
+        for schedule in self._schedules.values():
+            if schedule.first_run.user == user:
+                self._resources.tasks.start(self._end_schedule(schedule, "stopped", _LOST_ROLE))
+
+    async def _describe(self, record: Record) -> ScheduleInfo:
+        schedule = await self._load_schedule(record)
+        contract_id, contract = schedule.parent.contract_id, schedule.parent.contract
+        keys = [_get_end_key(contract_id), CLOSED_PREFIX + record.key]
+        stored = await self._resources.ledger.read(keys)
+        end = decode(stored[keys[0]].value, EventRecord).details if len(stored) == 2 else {}
+        count, terms = self._count_fired(schedule), get_windows(contract).schedule
+        # The first window's run is fired at the submission, and waits for its end.
+        is_early = self._resources.environment.get_time() < schedule.ends.start
+        remaining = () if end else schedule.ends[0 if is_early else count :]
+        return ScheduleInfo(
+            contract_id=contract_id,
+            title=contract.title,
+            requester=f"{contract.requester}/{contract.requester_user}",
+            created_at=record.time,
+            expires_at=contract.expires_at,
+            every_seconds=terms.every_seconds,
+            window_seconds=terms.window_seconds,
+            state=end.get("state", "active"),
+            message=end.get("message", ""),
+            run_count=count,
+            latest_run_id=schedule.get_run_id(count - 1),
+            next_window_end=remaining[0] if remaining else None,
+        )
+
+    async def _load_schedule(self, record: Record) -> _Schedule:
+        run = decode(record.value, RunRecord)
+        parent = await self._contracts.get_contract(run.public_contract_id)
+        return _Schedule(parent, run, get_windows(parent.contract).ends[: parent.contract.max_runs])
+
+    def _add_schedule(self, record: Record) -> None:
+        async def follow_schedule() -> None:
+            contract_id = record.key.removeprefix(get_schedule_key(""))
+            backoff = Backoff(self._resources.environment.random, 0.2, _STANDBY_SECONDS)
+            while self._resources.ledger.get_local(CLOSED_PREFIX + record.key) is None:
+                try:
+                    if contract_id not in self._schedules:
+                        self._schedules[contract_id] = await self._load_schedule(record)
+                    await self._advance_schedule(self._schedules[contract_id])
+                except ConsentryError as error:
+                    _logger.info("schedule %s waits: %s", contract_id, error)
+                    await backoff.sleep()
+            self._schedules.pop(contract_id, None)
+
+        self._resources.tasks.start(follow_schedule())
+
+    def _observe_end(self, record: Record) -> None:
+        if (schedule := self._schedules.get(record.subject)) is not None:
+            schedule.changed.set()
+
+    def _observe_outcome(self, record: Record) -> None:
+        if (changed := self._watchers.get(record.key)) is not None:
+            changed.set()
+
+    def _count_fired(self, schedule: _Schedule) -> int:
+        """Return a number of windows that all have a run. The local replica may lack later ones."""
+
+        def is_missing(index: int) -> bool:
+            record = self._resources.ledger.get_local(get_run_key(schedule.get_run_id(index)))
+            return record is None or record.group != RUN_GROUP
+
+        if schedule.fired_count < len(schedule.ends) and not is_missing(schedule.fired_count):
+            indexes, start = range(len(schedule.ends)), schedule.fired_count + 1
+            schedule.fired_count = bisect_left(indexes, True, start, key=is_missing)
+        return schedule.fired_count
+
+    async def _advance_schedule(self, schedule: _Schedule) -> None:
+        """Fire the next window, end the schedule, or wait for a reason to do either."""
+        ledger, now = self._resources.ledger, self._resources.environment.get_time()
+        schedule.changed.clear()
+        index = self._count_fired(schedule)
+        recent = range(max(index - UNFINISHED_RUN_COUNT_MAX, 0), index)
+        keys = [get_outcome_key(schedule.get_run_id(item)) for item in recent]
+        outcomes = list(map(ledger.get_local, keys))
+        end = _find_end(schedule, index, filter(None, outcomes), now)
+        if end is not None or ledger.get_local(_get_end_key(schedule.parent.contract_id)):
+            if await self._wait_for_turn(schedule, index):
+                await self._end_schedule(schedule, *(end or ("stopped", "")))
+        elif now < schedule.ends[index]:
+            await self._wait_for_change(schedule, keys, schedule.ends[index] - now)
+        elif len(keys) == UNFINISHED_RUN_COUNT_MAX and outcomes[0] is None:
+            await self._wait_for_change(schedule, keys, _SLEEP_SECONDS_MAX)
+        elif await self._wait_for_turn(schedule, index):
+            await self._fire_window(schedule, index)
+
+    async def _wait_for_change(self, schedule: _Schedule, keys: list[str], seconds: float) -> None:
+        self._watchers |= dict.fromkeys(keys, schedule.changed)
+        try:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(min(seconds + 0.001, _SLEEP_SECONDS_MAX)):
+                    await schedule.changed.wait()
+        finally:
+            for key in keys:
+                del self._watchers[key]
+
+    async def _wait_for_turn(self, schedule: _Schedule, index: int) -> bool:
+        """The gateway of the latest run goes first. Return False if another node has gone on."""
+        environment = self._resources.environment
+        latest = await self._coordinator.get_run(schedule.get_run_id(index - 1))
+        node_count = len(environment.roster.get_member(environment.member).node_ids)
+        await asyncio.sleep(
+            (environment.node.index - latest.gateway_index) % node_count * _STANDBY_SECONDS
+        )
+        key = CLOSED_PREFIX + get_schedule_key(schedule.parent.contract_id)
+        return self._count_fired(schedule) == index and not self._resources.ledger.get_local(key)
+
+    async def _fire_window(self, schedule: _Schedule, index: int) -> None:
+        resources, first_run = self._resources, schedule.first_run
+        if not await self.is_analyst(first_run.user, first_run.submitted_at):
+            return await self._end_schedule(schedule, "stopped", _LOST_ROLE)
+        await self._register_run(schedule, index - 1)  # So that slots are in the order of windows
+
+        async def create_child() -> SignedContract:
+            return draft_child(resources, self._contracts, schedule.parent, {}, index)
+
+        user, run_id = User(first_run.user, frozenset()), schedule.get_run_id(index)
+        try:
+            await self._submissions.start_run(
+                Submission(user, "", run_id, _REQUEST_ID, run_id=run_id), create_child
+            )
+        except UnavailableError:
+            raise
+        except ConsentryError as error:  # It is recorded in place of the run, as a stop is.
+            return await self._end_schedule(schedule, "stopped", str(error))
+        schedule.fired_count = max(schedule.fired_count, index + 1)
+
+    async def _register_run(self, schedule: _Schedule, index: int) -> None:
+        run = await self._coordinator.get_run(schedule.get_run_id(index))
+        await register_child(self._resources, run)
+
+    async def _end_schedule(
+        self,
+        schedule: _Schedule,
+        state: ScheduleState,
+        message: str,
+        user: User | None = None,
+        outcome: RequestOutcome = UNRECORDED,
+    ) -> None:
+        """Record the cause unless there is one, bar the next window, and close the schedule."""
+        resources, ledger = self._resources, self._resources.ledger
+        contract_id = schedule.parent.contract_id
+        details = {"state": state, "message": message}
+        event = EventRecord("schedule_ended", user.name if user else "", details)
+        record = resources.create_record(
+            _get_end_key(contract_id), event, topic=AUDIT_TOPIC, subject=contract_id
+        )
+        await outcome.authorize_write(Write((record,)))
+        await ledger.append(await ledger.decide([record]))
+        barrier = RefusedSubmission(_REQUEST_ID, ConflictError("the schedule has ended").to_info())
+        index = self._count_fired(schedule)
+        while index < len(schedule.ends):
+            key = get_run_key(schedule.get_run_id(index))
+            (chosen,) = await ledger.decide([resources.create_record(key, barrier)])
+            await ledger.append([chosen])
+            if chosen.group != RUN_GROUP:
+                break
+            index += 1
+        await self._register_run(schedule, index - 1)
+        if state == "stopped" and resources.environment.get_time() < schedule.ends.start:
+            refusal = RefusedError(
+                RefusalReason.CANCELLED,
+                resources.member,
+                "the schedule has ended before this window",
+            )
+            await commit_outcome(
+                resources, schedule.get_run_id(0), Outcome(refusal=refusal.to_info())
+            )
+        await ledger.append([resources.create_closure(get_schedule_key(contract_id))])
+
+
+def _find_end(
+    schedule: _Schedule, fired_count: int, outcomes: Iterable[Record], now: float
+) -> tuple[ScheduleState, str] | None:
+    for record in outcomes:
+        refusal = decode(record.value, _Refusal).refusal
+        if refusal is not None and (
+            refusal.reason in (RefusalReason.REVOKED, RefusalReason.RUN_LIMIT_REACHED)
+            or PARENT_REFUSAL_SUFFIX in refusal.message
+        ):
+            return "refused", refusal.message
+    if now >= schedule.parent.contract.expires_at:
+        return "finished", "the contract has expired"
+    if fired_count == len(schedule.ends):
+        return "finished", "its last window has a run"
+    return None
