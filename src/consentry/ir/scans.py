@@ -101,11 +101,18 @@ class Distinct(Struct, frozen=True, tag="distinct"):
     minimum_columns: tuple[str, ...]  # The outputs that are no key. Each has its group's minimum
 
 
-class Limit(Struct, frozen=True, tag="limit"):
+class ColumnOrder(Struct, frozen=True, array_like=True):
+    column: Column
+    is_descending: bool
+    has_nulls_first: bool
+
+
+class Limit(Struct, frozen=True, omit_defaults=True, tag="limit"):
     """Keeps the first rows. With `sort_keys`, every output column breaks ties."""
 
     count: ScanExpression
     sort_keys: tuple[ScanExpression, ...]  # Each with its direction
+    leading_order: ColumnOrder | None = None  # The first sort key, if it is a column of the table
 
 
 class KeySet(Struct, frozen=True, tag="key_set"):

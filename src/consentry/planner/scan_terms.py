@@ -122,7 +122,7 @@ def _create_predicate(scan: Scan, condition: Expression, depth_max: int) -> Pred
         return ConstantTest(value)
     match condition.kind, name, children:
         case "operator", "IS NOT NULL", [operand]:
-            column = _find_column(scan, operand)
+            column = find_column(scan, operand)
             return None if column is None else NotNull(column)
         case "operator", "IN", [operand, *items] if all(i.type == operand.type for i in items):
             template = f"[{', '.join(['{}'] * len(items))}]"
@@ -144,13 +144,13 @@ def _create_comparison(
     cast_type = None
     if _is_monotonic_cast(operand):
         operand, cast_type = operand.children[0], operand.type
-    column = _find_column(scan, operand)
+    column = find_column(scan, operand)
     if column is None or (value := _create_constant(scan, other)) is None:
         return None
     return Comparison(column, operator, value, cast_type)
 
 
-def _find_column(scan: Scan, expression: Expression) -> Column | None:
+def find_column(scan: Scan, expression: Expression) -> Column | None:
     is_stored = expression.kind == "column" and expression.index < len(scan.table.columns)
     return Column(scan.names[expression.index], expression.type) if is_stored else None
 

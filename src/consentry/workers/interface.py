@@ -62,7 +62,7 @@ class ScanEstimate(Struct, frozen=True):
     output_row_bytes: float  # The Arrow size of the output, per such row
     # For each part: the indexes of those of `ScanSpec.terms` that all its rows pass
     proved_terms: tuple[frozenset[int], ...] = ()
-    # `row_counts` has only the row groups in which key indexes found candidates. Those include rows
+    # `row_counts` is the cost of fetching the candidates that key indexes found. Those include rows
     # that the filter drops, so nothing that the escrow sees may derive from this estimate.
     is_lookup: bool = False
 

@@ -22,6 +22,7 @@ from consentry.model.part_files import INDEXED_ROW_COUNT_MAX, PartFile, get_inde
 from consentry.model.sql import quote_identifier
 from consentry.model.thresholds import get_thresholds
 from consentry.workers import database
+from consentry.workers.page_maps import ensure_page_map
 from consentry.workers.part_file_system import format_relation, mount_parts
 
 _FORMAT_VERSION = 1
@@ -63,6 +64,8 @@ def find_candidates(part: PartFile, column: Column, hashes: Sequence[int]) -> Ca
 
 def ensure_indexes(part: PartFile, columns: tuple[Column, ...]) -> None:
     """Build each index that is missing or corrupt, and mark the others as used."""
+    with suppress(OSError):
+        ensure_page_map(part)
     for column in columns:
         path = Path(get_index_path(part.path, column.name, column.type))
         try:

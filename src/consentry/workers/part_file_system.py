@@ -70,6 +70,11 @@ def mount_parts(parts: Sequence[PartFile]) -> Iterator[None]:
                     del _mounts[mount.part.blob_id]
 
 
+def read_part(part: PartFile) -> memoryview:
+    with mount_parts([part]):
+        return _PartReader(_mounts[part.blob_id]).read(part.byte_count)
+
+
 def format_relation(
     parts: Sequence[PartFile], columns: Sequence[Column], virtual_names: Sequence[str] = ()
 ) -> str:

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import duckdb
 import msgspec
+import pyarrow.parquet
 import pytest
 from msgspec.structs import replace
 
@@ -22,7 +23,7 @@ from consentry.owner.scan.estimates import estimate_scan
 from consentry.owner.scan.evaluation import count_rows, get_parameter_values
 from consentry.owner.scan.lookups import probe_indexes
 from consentry.owner.scan.tasks import list_scan_tasks
-from consentry.workers import database, key_index, part_file_system
+from consentry.workers import database, key_index, page_maps
 from consentry.workers.interface import JoinKeys
 from tests.support.engine import create_part_files, describe_part, plan_scan, read_scan
 from tests.support.thresholds import override_thresholds
@@ -57,6 +58,12 @@ KEY_TYPES = dict.fromkeys(KEY_COLUMNS[:8], NUMBER_TYPES) | {
     column: ["DATE", "TIMESTAMP", "TIMESTAMPTZ"] for column in (KEY_COLUMNS[12], *KEY_COLUMNS[14:])
 }
 KEY_COUNT = 600
+WRITER_OPTIONS = [
+    {},
+    {"dictionary_pagesize_limit": 2000},  # A chunk changes its encoding
+    {"data_page_version": "2.0", "compression": "zstd", "write_page_checksum": True},
+    {"use_dictionary": False, "compression": "none", "store_decimal_as_integer": True},
+]
 
 
 @pytest.fixture(autouse=True)
@@ -66,7 +73,8 @@ def configure_scans():
 
 
 def write_part(path, sql, row_group_size=ROW_GROUP_SIZE):
-    duckdb.execute(f"COPY ({sql}) TO '{path}' ({PART_FORMAT_SQL}, ROW_GROUP_SIZE {row_group_size})")
+    options = PART_FORMAT_SQL.replace("65536", str(row_group_size // 2))  # The size of a page
+    duckdb.execute(f"COPY ({sql}) TO '{path}' ({options}, ROW_GROUP_SIZE {row_group_size})")
     return path
 
 
@@ -109,6 +117,10 @@ def read_row_ids(scan):
     tasks = list_scan_tasks([replace(scan, estimate=estimate_scan(scan, "bank_01"))])
     tables = filter(None, (read_scan(task.scan) for task in tasks))
     return [row_id for table in tables for row_id in table["id"].to_pylist()]
+
+
+def format_rows(table):
+    return duckdb.from_arrow(table).project("COLUMNS(*)::VARCHAR").fetchall()
 
 
 def format_key(column, number_sql):
@@ -235,6 +247,9 @@ def test_generated_lookups_equal_duckdb_with_intact_and_damaged_indexes(tmp_path
             path = Path(get_index_path(generator.choice(parts).path, column.name, column.type))
             if path.exists() and path.stat().st_size > 32:
                 damage_index(generator, path, sorted(tmp_path.glob("*.indexes/*")))
+        if key_columns:
+            map_paths = sorted(tmp_path.glob("*.indexes/pages"))
+            damage_index(generator, generator.choice(map_paths), map_paths)
         assert sorted(read_row_ids(scan)) == expected_ids, predicate
     assert fetch_count >= 5
 
@@ -268,7 +283,7 @@ def test_column_with_the_name_of_a_virtual_column_keeps_its_values(tmp_path, nam
 
 
 @pytest.mark.parametrize("form", ["disjunction", "list_parameter", "join_keys"])
-def test_lookup_reads_only_the_row_groups_of_its_rows(paths, monkeypatch, form):
+def test_lookup_reads_only_the_pages_of_its_rows(paths, monkeypatch, form):
     scan = {
         "disjunction": create_lookup(paths, "payer = 600000 OR payee = 7"),
         "list_parameter": create_lookup(
@@ -279,17 +294,69 @@ def test_lookup_reads_only_the_row_groups_of_its_rows(paths, monkeypatch, form):
         ),
     }[form]
     estimate = estimate_scan(scan, "bank_01")
-    read_blocks, byte_counts = part_file_system._read_blocks, []
+    pread, byte_counts = os.pread, []
 
-    def record_read(part, start, end):
-        byte_counts.append(end - start)
-        return read_blocks(part, start, end)
+    def record_read(descriptor, byte_count, offset):
+        byte_counts.append(byte_count)
+        return pread(descriptor, byte_count, offset)
 
-    monkeypatch.setattr(part_file_system, "_read_blocks", record_read)
-    tasks = list_scan_tasks([replace(scan, estimate=estimate)])
-    assert sum(len(read_scan(task.scan) or ()) for task in tasks) == 2
-    assert sum(estimate.row_counts) <= 2 * ROW_GROUP_SIZE
-    assert sum(byte_counts) < 0.3 * sum(part.byte_count for part in scan.parts)
+    monkeypatch.setattr(os, "pread", record_read)
+    [task] = list_scan_tasks([replace(scan, estimate=estimate)])
+    assert len(read_scan(task.scan)) == 2
+    assert sum(byte_counts) < 0.01 * sum(part.byte_count for part in scan.parts)
+
+
+@pytest.mark.parametrize("outputs", ["* EXCLUDE (nested, items)", "*"])
+def test_rows_from_the_pages_of_any_writer_equal_a_full_scan(tmp_path, outputs):
+    number = "(SELECT nullif(hash(range) % 3000, 3)::BIGINT)"
+    items = ", ".join(f"{format_key(c, number)} AS {c.name}" for c in KEY_COLUMNS)
+    sql = f"""SELECT {{'a': 1, 'b': {{'c': range}}}} AS nested, range % 997 AS id, [range] AS items,
+        {items}, ['-0.0', 'nan', '-inf'][range % 4]::FLOAT AS ratio,
+        ['infinity', '-infinity', '0001-01-01'][range % 4] AS text, text::DATE AS day,
+        text::TIMESTAMP AS time, text::TIMESTAMPTZ AS instant FROM range(9000) ORDER BY range"""
+    first_path = write_part(tmp_path / "duckdb", sql, 4096)
+    table, paths = pyarrow.parquet.read_table(first_path), [first_path]
+    for index, options in enumerate(WRITER_OPTIONS):
+        paths.append(tmp_path / str(index))
+        sizes = {"row_group_size": 4000, "data_page_size": 900, "write_batch_size": 70}
+        pyarrow.parquet.write_table(table, paths[-1], **sizes, **options)
+    scan = create_lookup(paths, "id IN (0, 5, 996)", outputs)
+    expected = read_scan(scan)
+    for part in scan.parts:
+        key_index.ensure_indexes(part, (Column("id", "BIGINT"),))
+        assert page_maps.find_page_map(part, KEY_COLUMNS)
+    assert format_rows(read_scan(scan)) == format_rows(expected)
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_parts_past_a_limit_are_excluded_only_if_they_have_no_leading_row(tmp_path, seed):
+    generator, paths = random.Random(seed), []
+    for index in generator.sample(range(12), 12):
+        width = generator.choice([9, 130])
+        position = f"({index} * 100 - 500 + (hash(range, {seed}) % {width})::INT)"
+        sql = f"""SELECT {index} * 1000 + range AS id, range % 7 AS account, range % 5 AS kind,
+            CASE WHEN {index} <> 4 THEN {position} / 8 END::DECIMAL(9,2) AS amount,
+            DATE '0002-01-01' + {position} AS day, to_timestamp({position}) AS time
+            FROM range(300)"""
+        paths.append(write_part(tmp_path / str(index), sql))
+    for part in create_part_files(*paths[2:]):
+        key_index.ensure_indexes(part, (Column("account", "BIGINT"),))
+    reference, pruned_count = duckdb.connect(), 0
+    reference.execute(f"CREATE TABLE t AS FROM read_parquet({list(map(str, paths))})")
+    for _ in range(40):
+        predicate = generator.choice(
+            ["true", "account = 3", "account = 3 AND kind < 2", "id < 7050"]
+        )
+        choices = (["amount", "day", "time"], ["ASC", "DESC"], ["", "", "NULLS FIRST"])
+        order = f"ORDER BY {' '.join(map(generator.choice, choices))}, id"
+        order += f" LIMIT {generator.choice([1, 17, 43, 100])} OFFSET {generator.choice([0, 9])}"
+        scan = create_lookup(paths, f"{predicate} {order}", "id")
+        ids = read_row_ids(scan)
+        sql = f"SELECT id FROM t WHERE {{}} {order}"
+        expected = reference.execute(sql.format(predicate)).fetchall()
+        assert reference.execute(sql.format("id IN ?"), [ids]).fetchall() == expected, sql
+        pruned_count += sum(map(bool, estimate_scan(scan, "bank_01").row_counts)) <= 4
+    assert pruned_count >= 10
 
 
 def test_estimate_for_the_escrow_does_not_depend_on_rows_that_the_filter_drops(paths):

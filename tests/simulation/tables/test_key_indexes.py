@@ -34,7 +34,10 @@ async def request_indexes(machine, wait_seconds=1):
 
 
 def list_index_files(machines):
-    return sorted(path for machine in machines for path in machine.directory.glob("*.indexes/*"))
+    """Omit the page maps."""
+    return sorted(
+        path for machine in machines for path in machine.directory.glob("*.indexes/[!p]*")
+    )
 
 
 def test_every_node_indexes_the_key_column_of_each_large_part(simulate):

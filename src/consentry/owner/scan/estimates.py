@@ -1,5 +1,6 @@
 """Estimates the work and the output of a scan, from its parts' footers and a sample."""
 
+import math
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from contextlib import suppress
@@ -11,7 +12,6 @@ import duckdb
 import pyarrow
 from msgspec.structs import replace
 
-from consentry.contracts.table_rules import ROW_GROUP_SIZE
 from consentry.ir.plan import Column
 from consentry.ir.scan_sql import format_row_count, format_scan, format_where_clause
 from consentry.ir.scans import (
@@ -28,9 +28,11 @@ from consentry.owner.scan.evaluation import get_parameter_values, hide_engine_er
 from consentry.owner.scan.lookups import probe_indexes
 from consentry.owner.scan.pruning import PartMatch, match_parts
 from consentry.owner.scan.sources import open_source
+from consentry.owner.scan.top_rows import find_leading_parts
 from consentry.runtime.cache import LruCache
 from consentry.workers import database
 from consentry.workers.interface import Scan, ScanEstimate
+from consentry.workers.key_index import Candidates
 
 _NARROW_TYPE = re.compile(r"BOOLEAN|.*INT|U?INTEGER|FLOAT|DOUBLE|DECIMAL.*\)|DATE|TIME[A-Z_ ]*")
 _NARROW_VALUE_BYTES, _WIDE_VALUE_BYTES = 8, 20
@@ -38,6 +40,9 @@ _TIME_TYPES = ("DATE", "TIMESTAMP")
 # With more candidates, a time window covers all parts but its first and its last.
 _COUNTED_PART_COUNT_MAX = 2
 _UNSAMPLED_BYTES_MAX = 1 << 20  # No escrow can make an owner sample less
+_FETCH_COST = 512 << 10  # Of one row by its number, in bytes filtered
+# Only a logged release may tell the escrow of a failure, which depends on the rows.
+_ROW_ERRORS = (duckdb.Error, pyarrow.ArrowException, OSError, MemoryError)
 
 _Formatter = Callable[[str], str]  # Returns a query over the given relation
 _Measure = Callable[[pyarrow.Table], int]
@@ -50,6 +55,10 @@ def estimate_scan(scan: Scan, member: str) -> ScanEstimate:
     values = get_parameter_values(scan, member)
     with hide_engine_errors(scan.spec, member):
         matches = match_parts(scan, values)
+    probes: dict[int, Candidates] = {}
+    # Every node must divide a scan for buckets into the same tasks, whichever indexes it has.
+    if scan.bucket_hash is None:
+        matches, probes = _narrow_matches(scan, matches, values)
     row_counts = [match.row_count * match.is_candidate for match in matches]
     names = {name for term in scan.spec.terms for name in term.expression.columns}
     if scan.spec.key_match is not None:
@@ -61,31 +70,41 @@ def estimate_scan(scan: Scan, member: str) -> ScanEstimate:
         (scan.expected_bytes or 0) / max(sum(row_counts), 1),
         tuple(match.proved_terms for match in matches),
     )
-    # Every node must divide a scan for buckets into the same tasks, whichever indexes it has.
-    if scan.bucket_hash is None and (lookup := _estimate_lookup(scan, estimate, values)):
+    if lookup := _estimate_lookup(scan, estimate, probes):
         return lookup
     if scan.expected_bytes is not None:
         return estimate
     return replace(estimate, output_row_bytes=_estimate_output_row_bytes(scan, matches, values))
 
 
+def _narrow_matches(
+    scan: Scan, matches: list[PartMatch], values: Mapping[str, Any]
+) -> tuple[list[PartMatch], dict[int, Candidates]]:
+    """Exclude the parts past a limit. Also return what key indexes found, by part index."""
+    counts = {i: match.row_count for i, match in enumerate(matches) if match.is_candidate}
+    results = probe_indexes(scan, [scan.parts[index] for index in counts], values)
+    probes = {index: item for index, item in zip(counts, results, strict=True) if item is not None}
+    counts |= {index: item.row_count for index, item in probes.items()}
+    with suppress(*_ROW_ERRORS):
+        if (leading := find_leading_parts(scan, counts, values)) is not None:
+            matches = [m._replace(is_candidate=i in leading) for i, m in enumerate(matches)]
+            probes = {index: item for index, item in probes.items() if index in leading}
+    return matches, probes
+
+
 def _estimate_lookup(
-    scan: Scan, estimate: ScanEstimate, values: Mapping[str, Any]
+    scan: Scan, estimate: ScanEstimate, probes: Mapping[int, Candidates]
 ) -> ScanEstimate | None:
     """Return None unless key indexes cover most rows, and leave little work for this node."""
-    indexes = [index for index, row_count in enumerate(estimate.row_counts) if row_count]
-    results = probe_indexes(scan, [scan.parts[index] for index in indexes], values)
-    row_counts, probed_count, candidate_count = list(estimate.row_counts), 0, 0
-    for index, candidates in zip(indexes, results, strict=True):
-        if candidates is not None:
-            probed_count += row_counts[index]
-            candidate_count += candidates.row_count
-            if (numbers := candidates.row_numbers) is not None:
-                group_count = len({number // ROW_GROUP_SIZE for number in numbers})
-                row_counts[index] = min(row_counts[index], group_count * ROW_GROUP_SIZE)
-    if 2 * probed_count <= (total := sum(estimate.row_counts)):
+    row_counts, total = list(estimate.row_counts), sum(estimate.row_counts)
+    if 2 * (probed_count := sum(row_counts[index] for index in probes)) <= total:
         return None
-    output_bytes = candidate_count * total / probed_count * _estimate_row_bytes(scan.spec.columns)
+    for index, (count, row_numbers) in probes.items():
+        if row_numbers is not None:
+            fetch_cost = math.ceil(count * _FETCH_COST / estimate.filter_row_bytes)
+            row_counts[index] = min(row_counts[index], fetch_cost)
+    candidate_count = sum(item.row_count for item in probes.values()) * total / probed_count
+    output_bytes = candidate_count * _estimate_row_bytes(scan.spec.columns)
     thresholds, read_count = get_thresholds(), sum(row_counts)
     if output_bytes > thresholds.lookup_output_bytes_max or (
         scan.unannounced_bytes_max is not None
@@ -116,8 +135,7 @@ def _estimate_output_row_bytes(
     if not is_large():
         return row_bytes
     is_counted = len(candidates) <= _COUNTED_PART_COUNT_MAX
-    # Only a logged release may tell the escrow of a failure, which depends on the rows.
-    with suppress(duckdb.Error, pyarrow.ArrowException, OSError, MemoryError):
+    with suppress(*_ROW_ERRORS):
         windows = [
             _PartWindow(replace(scan, parts=(part,)), match, values)
             for part, match in (candidates if is_counted else [candidates[len(candidates) // 2]])

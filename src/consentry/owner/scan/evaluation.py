@@ -13,8 +13,7 @@ from consentry.contracts.description import describe_scan_failure
 from consentry.ir.scan_sql import format_row_count, format_scan
 from consentry.ir.scans import OWNER_PARAMETER, ScanSpec, list_parameters
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
-from consentry.owner.scan.lookups import format_lookup_source
-from consentry.owner.scan.sources import open_source
+from consentry.owner.scan.lookups import open_indexed_source
 from consentry.streams.buckets import encode_buckets, format_bucket_query
 from consentry.streams.codec.segments import EncodedSegment
 from consentry.streams.key_lists import create_join_keys, format_key_list_sql
@@ -35,13 +34,11 @@ def iter_bucket_segments(
     """Yield each segment after its bucket, which is 0 if the scan has no `bucket_hash`."""
     spec, bucket_hash, values = scan.spec, scan.bucket_hash, get_parameter_values(scan, member)
     names = spec.parameters.union(bucket_hash.parameters if bucket_hash else ())
-    with hide_engine_errors(spec, member):
-        lookup_sql = format_lookup_source(scan, values)
-        with open_source(scan, lookup_sql) as (cursor, source):
-            sql = format_bucket_query(format_scan(spec, source), bucket_hash)
-            sql = format_exact_query(cursor, sql, values, spec.columns, is_lossless=True)
-            with database.open_scan_reader(cursor, sql, values, names) as reader:
-                yield from encode_buckets(reader, bucket_hash, is_compressed, spec.is_unordered)
+    with hide_engine_errors(spec, member), open_indexed_source(scan, values) as (cursor, source):
+        sql = format_bucket_query(format_scan(spec, source), bucket_hash)
+        sql = format_exact_query(cursor, sql, values, spec.columns, is_lossless=True)
+        with database.open_scan_reader(cursor, sql, values, names) as reader:
+            yield from encode_buckets(reader, bucket_hash, is_compressed, spec.is_unordered)
 
 
 def count_rows(scan: Scan, member: str) -> int:
@@ -67,7 +64,7 @@ def _fetch_row(
     values = get_parameter_values(scan, member)
     with (
         hide_engine_errors(scan.spec, member),
-        open_source(scan, format_lookup_source(scan, values)) as (cursor, source),
+        open_indexed_source(scan, values) as (cursor, source),
     ):
         sql = format_query(source)
         table = database.open_scan_reader(cursor, sql, values, parameter_names).read_all()

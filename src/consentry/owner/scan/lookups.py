@@ -3,45 +3,92 @@
 The scan still applies its whole filter, and reads every row of a part without a usable index.
 """
 
+import contextlib
 import itertools
 import os
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
 
 import duckdb
+import pyarrow
 
+from consentry.ir.columns import Column
 from consentry.ir.lookups import KeyCondition, KeyTest, list_key_tests
 from consentry.model.part_files import INDEX_DIRECTORY_SUFFIX, PartFile
 from consentry.model.thresholds import get_thresholds
-from consentry.owner.scan.sources import JOIN_KEY_TEXTS_SQL, format_source, list_read_columns
+from consentry.owner.scan.sources import (
+    JOIN_KEY_TEXTS_SQL,
+    format_source,
+    list_read_columns,
+    open_source,
+)
 from consentry.workers import database
 from consentry.workers.interface import Scan
 from consentry.workers.key_index import Candidates, find_candidates, format_hash
+from consentry.workers.page_maps import fetch_rows, find_page_map
 from consentry.workers.part_file_system import format_relation
 
 _ROW_NUMBER_COLUMN = "file_row_number"  # DuckDB's name
 _KEYS_PARAMETER = "__keys"
 
 
-def format_lookup_source(scan: Scan, values: Mapping[str, Any]) -> str | None:
-    """Return a query for a superset of the rows that pass the filter, or None to scan all rows."""
+class _ArrowStream:
+    """Hides a table from DuckDB, which would let Arrow evaluate filters with other semantics."""
+
+    def __init__(self, table: pyarrow.Table) -> None:
+        self._table = table
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        return self._table.__arrow_c_stream__()
+
+
+@contextlib.contextmanager
+def open_indexed_source(
+    scan: Scan, values: Mapping[str, Any]
+) -> Iterator[tuple[database.Cursor, str]]:
+    """Like `open_source`, but the relation may omit rows that do not pass the filter."""
     row_numbers = [item and item.row_numbers for item in probe_indexes(scan, scan.parts, values)]
-    if all(item is None for item in row_numbers):
-        return None
-    columns, queries = list_read_columns(scan), []
-    pairs = zip(scan.parts, row_numbers, strict=True)
-    for is_scanned, group in itertools.groupby(pairs, lambda pair: pair[1] is None):
-        if is_scanned:
-            queries.append(format_source([part for part, _ in group], columns))
+    sql, tables = None, dict[str, pyarrow.Table]()
+    if any(item is not None for item in row_numbers):
+        columns = list_read_columns(scan)
+        queries = _iter_queries(scan.parts, columns, row_numbers, tables)
+        sql = " UNION ALL ".join(queries) or format_source((), columns)
+    with open_source(scan, sql) as (cursor, source):
+        for name, table in tables.items():
+            cursor.register(name, _ArrowStream(table))
+        yield cursor, source
+
+
+def _iter_queries(
+    parts: Sequence[PartFile],
+    columns: Sequence[Column],
+    row_numbers: Sequence[frozenset[int] | None],
+    tables: dict[str, pyarrow.Table],
+) -> Iterator[str]:
+    """Yield queries for the rows of `parts`, in order. Add the tables that they read, by name."""
+    casts = database.format_casts(columns)
+    requests = [
+        (part, find_page_map(part, columns) if numbers else {}, sorted(numbers or ()))
+        for part, numbers in zip(parts, row_numbers, strict=True)
+        if numbers != frozenset()
+    ]
+    for (is_mapped, is_listed), items in itertools.groupby(
+        requests, lambda r: (*map(bool, r[1:]),)
+    ):
+        group, name = list(items), f"fetched_rows_{len(tables)}"
+        if is_mapped:
+            # DuckDB reports a corrupt part, so that the node repairs it.
+            with contextlib.suppress(OSError, pyarrow.ArrowException):
+                tables[name] = fetch_rows(group)
+        if name in tables:
+            yield f"SELECT {casts} FROM {name}"
+        elif is_listed:
+            for part, _, numbers in group:
+                texts = ", ".join(map(str, numbers))
+                relation = format_relation([part], columns, [_ROW_NUMBER_COLUMN])
+                yield f"SELECT {casts} FROM {relation} WHERE {_ROW_NUMBER_COLUMN} IN ({texts})"
         else:
-            queries += (
-                f"SELECT {database.format_casts(columns)} "
-                f"FROM {format_relation([part], columns, [_ROW_NUMBER_COLUMN])} "
-                f"WHERE {_ROW_NUMBER_COLUMN} IN ({', '.join(map(str, sorted(numbers)))})"
-                for part, numbers in group
-                if numbers
-            )
-    return " UNION ALL ".join(queries) or format_source((), columns)
+            yield format_source([part for part, _, _ in group], columns)
 
 
 def probe_indexes(

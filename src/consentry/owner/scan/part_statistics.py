@@ -1,6 +1,8 @@
-"""Reads the row count of a part, and the bounds and NULLs of its columns, from its footer."""
+"""Reads the row count of a part, and the bounds and NULLs of its columns, from its record.
 
-import re
+For a part of release 0.5.0 or earlier, they come from its footer.
+"""
+
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -10,6 +12,7 @@ from consentry.ir.columns import Column
 from consentry.model.part_files import PartFile
 from consentry.model.sql import quote_identifier
 from consentry.runtime.cache import LruCache
+from consentry.wire.part_statistics import get_statistics
 from consentry.workers import database
 from consentry.workers.part_file_system import (
     format_relation,
@@ -20,8 +23,6 @@ from consentry.workers.part_file_system import (
 
 _ENTRY_COUNT_MAX = 1 << 16
 _PARTS_PER_STATEMENT = 32
-# The types whose bounds in a footer are exact. DuckDB would scan any other column to find them.
-_BOUNDED_TYPE = re.compile(r"U?((TINY|SMALL|BIG)INT|INTEGER)|DECIMAL.*\)|DATE|TIMESTAMP[A-Z_ ]*")
 
 
 class Bounds(NamedTuple):
@@ -35,14 +36,14 @@ _bounds: LruCache[tuple[str, Column], Bounds] = LruCache(_ENTRY_COUNT_MAX)  # By
 _null_tests: LruCache[tuple[str, Column], bool] = LruCache(_ENTRY_COUNT_MAX)
 
 
-def has_bounds(column: Column) -> bool:
-    return _BOUNDED_TYPE.fullmatch(column.type) is not None
+def get_row_count(part: PartFile) -> int:
+    return read_footer(part).row_count if part.row_count is None else part.row_count
 
 
 def read_bounds(parts: Sequence[PartFile], columns: Sequence[Column]) -> list[list[Bounds]]:
     """Return for each part the bounds of each column."""
     bounds = {
-        part: [item for column in columns if (item := _bounds.get((part.blob_id, column)))]
+        part: [item for column in columns if (item := _get_known_bounds(part, column))]
         for part in parts
     }
     missing_parts = [part for part, items in bounds.items() if len(items) < len(columns)]
@@ -56,6 +57,8 @@ def read_bounds(parts: Sequence[PartFile], columns: Sequence[Column]) -> list[li
 
 def may_have_nulls(part: PartFile, column: Column) -> bool:
     """Scan `column` only if the footer has no trusted NULL count for it."""
+    if (statistics := get_statistics(part, column)) is not None:
+        return statistics.null_count > 0
     if (null_count := read_footer(part).null_counts.get(column.name)) is not None:
         return null_count > 0
     if (result := _null_tests.get((part.blob_id, column))) is None:
@@ -68,6 +71,13 @@ def may_have_nulls(part: PartFile, column: Column) -> bool:
                 result = True
         _null_tests.put((part.blob_id, column), result)
     return result
+
+
+def _get_known_bounds(part: PartFile, column: Column) -> Bounds | None:
+    statistics = get_statistics(part, column)
+    if statistics is not None and statistics.low is not None:
+        return Bounds(statistics.low, statistics.high)
+    return _bounds.get((part.blob_id, column))
 
 
 def _can_use_footer(part: PartFile, columns: Sequence[Column]) -> bool:

@@ -13,10 +13,10 @@ import msgspec
 from consentry.ir.columns import Column
 from consentry.ir.scans import Comparison, Connective, ConstantTest, NotNull, Predicate
 from consentry.model.part_files import PartFile
-from consentry.owner.scan.part_statistics import has_bounds, may_have_nulls, read_bounds
+from consentry.owner.scan.part_statistics import get_row_count, may_have_nulls, read_bounds
+from consentry.wire.part_statistics import has_bounds
 from consentry.workers import database
 from consentry.workers.interface import Scan
-from consentry.workers.part_file_system import read_footer
 
 _TEST_COUNT_MAX = 64  # Of one filter. Any further comparison decides nothing
 
@@ -50,7 +50,7 @@ def match_parts(scan: Scan, values: Mapping[str, Any]) -> list[PartMatch]:
             if is_candidate and is_proved
             if not any(may_have_nulls(part, columns[n]) for n in terms[index].expression.columns)
         )
-        return PartMatch(read_footer(part).row_count, bool(is_candidate), frozenset(proved_terms))
+        return PartMatch(get_row_count(part), bool(is_candidate), frozenset(proved_terms))
 
     return list(map(create_match, scan.parts, rewriter.evaluate_tests(tests, scan.parts, values)))
 

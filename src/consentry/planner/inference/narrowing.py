@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from consentry.dialect.expression_sql import has_sql_form
 from consentry.ir.expressions import (
+    PLACEHOLDER,
     Expression,
     UnsupportedError,
     combine_predicates,
@@ -18,7 +19,7 @@ from consentry.ir.expressions import (
 from consentry.ir.plan import Fragment, Plan
 from consentry.ir.predicates import rejects_nulls
 from consentry.ir.relations import Relation, Scan
-from consentry.ir.scans import Distinct, Limit, Output, ScanExpression
+from consentry.ir.scans import ColumnOrder, Distinct, Limit, Output, ScanExpression
 from consentry.planner.analysis.lineage import Demand
 from consentry.planner.analysis.total_expressions import find_partial_operation
 from consentry.planner.inference.duplicates import find_observed_expressions, merge_observed
@@ -32,10 +33,18 @@ from consentry.planner.rewrites.partial_aggregation import CONTINUOUS_TYPES
 from consentry.planner.scan_terms import (
     create_inferred_term,
     create_owner_expression,
+    find_column,
 )
 
 _TERM_COUNT_MAX = 16
 _DISTINCT_KEY_COUNT_MAX = 4
+
+# By the template of a sort key: whether it is descending, and whether NULLs come first
+_DIRECTIONS = {
+    f"{PLACEHOLDER} {direction} NULLS {position}": (direction == "DESC", position == "FIRST")
+    for direction in ("ASC", "DESC")
+    for position in ("FIRST", "LAST")
+}
 
 
 def add_inferred_terms(plan: Plan, reads: FragmentReads, sources: Collection[str]) -> Plan:
@@ -222,8 +231,14 @@ def _create_distinct(fragment: Fragment, scan: Scan, observed: Sequence[Expressi
 
 def _create_limit(scan: Scan, limit: RowLimit) -> Limit:
     template = ROW_COUNT_SUM_TEMPLATE if len(limit.counts) > 1 else "CAST({} AS BIGINT)"
-    keys = (key for key in limit.sort_keys if get_column_indexes(key))
+    keys = [key for key in limit.sort_keys if get_column_indexes(key)]
     return Limit(
         create_owner_expression(scan, create_generated("BIGINT", template, *limit.counts)),
         tuple(_create_output_expression(scan, key) for key in keys),
+        _find_column_order(scan, keys[0]) if keys else None,
     )
+
+
+def _find_column_order(scan: Scan, sort_key: Expression) -> ColumnOrder | None:
+    direction, column = _DIRECTIONS.get(sort_key.name), find_column(scan, sort_key.children[0])
+    return None if direction is None or column is None else ColumnOrder(column, *direction)
