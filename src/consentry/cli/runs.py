@@ -33,7 +33,7 @@ from consentry.cli.flows import print_flows
 if TYPE_CHECKING:
     import pyarrow
 
-    from consentry.client.blocking import Run
+    from consentry.client.blocking import Client, Run
     from consentry.client.session import Deadline
     from consentry.wire.contract import ContractDraft
     from consentry.wire.views import Explanation, RunStatus
@@ -71,6 +71,21 @@ def _load_contract(path: Path, parameters: dict[str, str]) -> "ContractDraft":
     return replace_parameters(path, load_values(parameters))
 
 
+def _load_attachments(
+    client: "Client", files: dict[str, str], run_ids: dict[str, str]
+) -> dict[str, Any]:
+    if names := files.keys() & run_ids.keys():
+        raise click.UsageError(f"--attach and --attach-run both name {min(names)}")
+    return files | {name: client.get_run(run_id) for name, run_id in run_ids.items()}
+
+
+def _submit_contract(
+    path: Path, parameters: dict[str, str], key: str | None, sources: dict[str, dict[str, str]]
+) -> "Run":
+    client, draft = connect(), _load_contract(path, parameters)
+    return client.submit(draft, key, attachments=_load_attachments(client, **sources))
+
+
 parameter_option = click.option(
     "--param",
     "parameters",
@@ -78,6 +93,22 @@ parameter_option = click.option(
     metavar="NAME=VALUE",
     callback=_parse_parameters,
     help="Set the value of a parameter. VALUE is YAML.",
+)
+_attach_option = click.option(
+    "--attach",
+    "files",
+    multiple=True,
+    metavar="NAME=FILE",
+    callback=_parse_parameters,
+    help="Let the SQL read a CSV or Parquet file as attached.NAME.",
+)
+_attach_run_option = click.option(
+    "--attach-run",
+    "run_ids",
+    multiple=True,
+    metavar="NAME=RUN",
+    callback=_parse_parameters,
+    help="Let the SQL read an earlier run's result as attached.NAME.",
 )
 _contract_argument = click.argument("contract", type=click.Path(path_type=Path))
 _key_option = click.option(
@@ -96,9 +127,14 @@ output_option = click.option(
 @_contract_argument
 @parameter_option
 @click.option("--graph", "shows_graph", is_flag=True, help="Also show each task and its SQL.")
-def explain(contract: Path, parameters: dict[str, str], shows_graph: bool) -> None:
+@_attach_option
+@_attach_run_option
+def explain(
+    contract: Path, parameters: dict[str, str], shows_graph: bool, **sources: dict[str, str]
+) -> None:
     """Show what CONTRACT would release and who must approve it. Proposes nothing."""
-    plan = connect().explain(_load_contract(contract, parameters))
+    client, draft = connect(), _load_contract(contract, parameters)
+    plan = client.explain(draft, attachments=_load_attachments(client, **sources))
     print_result(plan, lambda: _print_explanation(plan, shows_graph))
 
 
@@ -106,9 +142,16 @@ def explain(contract: Path, parameters: dict[str, str], shows_graph: bool) -> No
 @_contract_argument
 @_key_option
 @parameter_option
-def submit(contract: Path, parameters: dict[str, str], idempotency_key: str | None) -> None:
+@_attach_option
+@_attach_run_option
+def submit(
+    contract: Path,
+    parameters: dict[str, str],
+    idempotency_key: str | None,
+    **sources: dict[str, str],
+) -> None:
     """Propose CONTRACT and print its run, without waiting."""
-    _print_new_run(connect().submit(_load_contract(contract, parameters), idempotency_key).status)
+    _print_new_run(_submit_contract(contract, parameters, idempotency_key, sources).status)
 
 
 @click.command(cls=Command)
@@ -127,15 +170,18 @@ def start(contract_id: str, parameters: dict[str, str], idempotency_key: str | N
 @output_option
 @timeout_option(None)
 @parameter_option
+@_attach_option
+@_attach_run_option
 def run(
     contract: Path,
     parameters: dict[str, str],
     idempotency_key: str | None,
     output: Path | None,
     timeout_seconds: float | None,
+    **sources: dict[str, str],
 ) -> None:
     """Propose CONTRACT, show its progress, and print or save the result."""
-    new_run = connect().submit(_load_contract(contract, parameters), idempotency_key)
+    new_run = _submit_contract(contract, parameters, idempotency_key, sources)
     follow_run(new_run, output, timeout_seconds)
 
 

@@ -347,6 +347,9 @@ class _ReleaseVerifier:
     ) -> None:
         if attempt.kind != "execution" or attempt.escrow != attempt.holder.member:
             raise InvalidExportError("the permits are not for an execution at the destination")
+        frames = [(item.table_name, item.frame_id) for item in contract.attached_frames]
+        if self._member == contract.requester and (release.table, release.snapshot_id) in frames:
+            return
         if not any(
             fragment.table == release.table
             and set(release.columns) <= set(fragment.source_columns)

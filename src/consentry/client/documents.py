@@ -34,7 +34,7 @@ def _is_path(document: object) -> bool:
     return isinstance(document, os.PathLike)
 
 
-def _read_draft(contract: Contract | Document) -> Contract:
+def read_draft(contract: Contract | Document) -> Contract:
     source: Any = contract
     if _is_path(source):
         return load_draft(source)
@@ -64,7 +64,7 @@ def _convert_array(name: str, value: Any, is_item: bool = False) -> Any:
 
 
 def encode_contract(contract: Contract | Document) -> bytes:
-    draft = _read_draft(contract)
+    draft = read_draft(contract)
     content = msgspec.json.encode(draft_to_document(draft))
     try:
         load_document(content)
@@ -102,7 +102,7 @@ def remove_members(draft: Contract, members: Collection[str]) -> Contract:
 
 def replace_parameters(contract: Contract | Document, values: Mapping[str, Any]) -> Contract:
     """Return `contract` with other values for some of its parameters."""
-    draft = _read_draft(contract)
+    draft = read_draft(contract)
     names = {name.lower(): name for name in draft.parameters}
     replacements = {}
     for name, value in values.items():

@@ -5,13 +5,16 @@ from collections.abc import AsyncGenerator, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from consentry.client import results
+from consentry.client.attachments import upload_frame
 from consentry.client.documents import (
     Contract,
     Document,
     encode_contract,
     encode_run_request,
+    read_draft,
     remove_members,
     replace_parameters,
 )
@@ -19,8 +22,10 @@ from consentry.client.endpoint import Endpoint
 from consentry.client.notebook import Explanation, RunStatus
 from consentry.client.session import ClientBase, Deadline, Listing, Session, quote
 from consentry.contracts.parameters import resolve_type_tags
-from consentry.model.errors import NotFoundError, PermissionDeniedError
+from consentry.model.documents import reraise_as
+from consentry.model.errors import InvalidContractError, NotFoundError, PermissionDeniedError
 from consentry.model.membership import RosterView
+from consentry.wire.attachments import AttachmentDraft
 from consentry.wire.storage import Catalog
 from consentry.wire.views import RunState, ScheduleInfo
 
@@ -130,8 +135,11 @@ class RunMethods(ClientBase):
         listed_members = {catalog.member for catalog in catalogs}
         return Listing(catalogs, (name for name in members if name not in listed_members))
 
-    async def explain(self, contract: Contract | Document) -> Explanation:
+    async def explain(
+        self, contract: Contract | Document, *, attachments: Mapping[str, Any] | None = None
+    ) -> Explanation:
         """Return the contract's flows, approvers and expected decisions. Proposes nothing."""
+        contract = await self._attach(contract, attachments, None)
         return await self._session.request(
             "POST", "/v1/explanations", Explanation, content=encode_contract(contract)
         )
@@ -141,11 +149,15 @@ class RunMethods(ClientBase):
         contract: Contract | Document,
         idempotency_key: str | None = None,
         timeout_seconds: float | None = None,
+        *,
+        attachments: Mapping[str, Any] | None = None,
     ) -> AsyncRun:
         """Propose the contract, and return its run once that is recorded.
 
-        The same `idempotency_key` returns the same run, also after a `TimeoutError`.
+        The same `idempotency_key` returns the same run, also after a `TimeoutError`. The SQL reads
+        `attachments` as `attached.<name>`. Each is a data frame, a file, or a run to wait for.
         """
+        contract = await self._attach(contract, attachments, idempotency_key, timeout_seconds)
         content = encode_contract(contract)
         return await self._create_run("/v1/runs", content, idempotency_key, timeout_seconds)
 
@@ -201,6 +213,26 @@ class RunMethods(ClientBase):
         """Fire no further window. Runs of windows that have ended continue."""
         path = f"/v1/schedules/{quote(contract_id)}/stop"
         return await self._session.request("POST", path, ScheduleInfo)
+
+    async def _attach(
+        self,
+        contract: Contract | Document,
+        attachments: Mapping[str, Any] | None,
+        idempotency_key: str | None,
+        timeout_seconds: float | None = None,
+    ) -> Contract | Document:
+        if not attachments:
+            return contract
+        draft, added = read_draft(contract), {}
+        for name, source in attachments.items():
+            if hasattr(type(source), "fetch_result"):  # A `Run` or an `AsyncRun`
+                await AsyncRun(self._session, source.status).wait(timeout_seconds)
+                added[name] = AttachmentDraft(run_id=source.run_id)
+                continue
+            with reraise_as(InvalidContractError, f"attachments.{name}"):
+                upload = upload_frame(self._session, source, draft.valid_for, idempotency_key)
+                added[name] = AttachmentDraft(await upload)
+        return replace(draft, attachments=draft.attachments | added)
 
     async def _create_run(
         self,

@@ -10,6 +10,7 @@ from consentry.ir.stages import FragmentLayout
 from consentry.model.identity import NodeId
 from consentry.transport.interface import Lane, Request
 from consentry.wire.api import PAGE_SIZE_MAX
+from consentry.wire.attachments import AttachedFrame
 from consentry.wire.consent import Attempt, FenceReceipt
 from consentry.wire.dependencies import Dependency
 from consentry.wire.records import PermitSet
@@ -249,6 +250,13 @@ class CreateRequestKey(Request[RequestKey], frozen=True):
 
     tag = "CreateRequestKey"
     permit_set: bytes  # An encoded `PermitSet`
+
+
+class FrameRequest(StreamRequest, frozen=True, tag="FrameRequest"):
+    """Holder to the requester's member, on a data connection. The frame's file answers it."""
+
+    permit_set: PermitSet
+    frame: AttachedFrame
 
 
 class EncryptedRequest(StreamRequest, frozen=True, tag="EncryptedRequest"):

@@ -6,6 +6,7 @@ from collections.abc import Iterable, Iterator
 from decimal import Decimal
 from typing import Any
 
+from consentry.contracts.attachments import describe_attachments, describe_frame_flows
 from consentry.contracts.hashes import get_function_hash
 from consentry.contracts.standing import WINDOW_NAMES, get_values, get_windows
 from consentry.contracts.validation import DURATION_SECONDS_MAX
@@ -35,7 +36,7 @@ def describe_flows(contract: Contract) -> tuple[Flow, ...]:
         _describe_flow(contract, owner, fragment, literals | {"_owner": format_literal(owner)})
         for owner in contract.owners
         for fragment in contract.get_fragments(owner)
-    )
+    ) + tuple(describe_frame_flows(contract))
 
 
 def summarize_contract(contract: Contract) -> tuple[str, ...]:
@@ -43,6 +44,7 @@ def summarize_contract(contract: Contract) -> tuple[str, ...]:
     return (
         *_describe_request(contract),
         *_describe_standing(contract),
+        *describe_attachments(contract),
         *_describe_computation(contract),
         *_describe_key_flows(contract),
         *_describe_key_checks(contract),
@@ -285,8 +287,7 @@ def _describe_computation(contract: Contract) -> Iterator[str]:
 
 
 def _name_keys(contract: Contract, flow: JoinKeyFlow) -> str:
-    source = contract.flows.get_fragment(flow.source_fragment)
-    table = f"{source.owner or 'alliance'}.{source.table}"
+    table = contract.get_source_name(flow)
     if flow.source_key is not None:
         return f"{flow.source_key} of {table}"
     return f"{table}.{flow.source_column.name}"

@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from consentry.contracts import standing, validation
+from consentry.contracts.attachments import validate_attachment_drafts, validate_attachments
 from consentry.contracts.parameters import (
     add_type_tags,
     are_canonical,
@@ -16,8 +17,8 @@ from consentry.contracts.parameters import (
     resolve_type_tags,
 )
 from consentry.contracts.term_versions import find_later_terms
-from consentry.contracts.validation import COLUMN, IDENTIFIER, LABEL, MEMBER, RECIPIENT, USER
-from consentry.ir.plan import RESULT_QUERY
+from consentry.contracts.validation import COLUMN, IDENTIFIER, LABEL, MEMBER, QUERY, RECIPIENT, USER
+from consentry.ir.plan import ATTACHED_SCHEMA, RESULT_QUERY
 from consentry.model.conversion import convert_document, describe_value, suggest_name
 from consentry.model.documents import DOCUMENT_BYTES_MAX, load_document, reraise_as
 from consentry.model.durations import parse_duration, parse_optional_duration
@@ -129,6 +130,7 @@ def validate_contract(contract: Contract) -> None:
         _validate_join_keys(contract.computation.shared_join_keys, contract)
         _validate_key_flows(contract)
         _validate_partitioning(contract)
+        validate_attachments(contract)
         if (reuse := contract.reuse) is not None:
             _validate_reuse(contract.computation.saved_steps, reuse.purposes, reuse.recipients)
             validation.check_duration("reuse.retention", reuse.retention_seconds)
@@ -181,6 +183,8 @@ def _validate_draft(draft: ContractDraft) -> None:
     queries = [] if draft.sql is None else [(RESULT_QUERY, draft.sql)]
     _validate_queries([*queries, *draft.inputs.items()], draft.function)
     _validate_join_keys(draft.share_join_keys, draft)
+    validate_attachment_drafts(draft.attachments)
+    IDENTIFIER.check_names("inputs", draft.inputs)
     if (reuse := draft.reuse) is not None:
         _validate_reuse(reuse.save, reuse.purposes, reuse.recipients)
         if reuse.retention is not None:
@@ -237,7 +241,7 @@ def _validate_queries(queries: Sequence[tuple[str, str]], function: Function | N
     if not queries and function is None:
         raise InvalidContractError("missing required field 'sql'")
     validation.check_count("inputs", names, QUERY_COUNT_MAX)
-    IDENTIFIER.check_names("inputs", names)
+    QUERY.check_names("inputs", names)
     if function is not None:
         IDENTIFIER.check_name("function.name", function.name)
         validation.check_length("function.source", function.source, DOCUMENT_BYTES_MAX)
@@ -337,6 +341,6 @@ def _validate_computation(contract: Contract) -> None:
         raise InvalidContractError("computation.tables: a table appears more than once")
     table_owners = {table.owner for table in computation.tables}
     table_owners.update(fragment.owner for fragment in contract.flows.fragments)
-    if unlisted := table_owners.difference(contract.owners, [None]):
+    if unlisted := table_owners.difference(contract.owners, [None, ATTACHED_SCHEMA]):
         owner = describe_value(min(map(str, unlisted)))
         raise InvalidContractError(f"owners: the SQL reads a table of {owner}, which is not listed")

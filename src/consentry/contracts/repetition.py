@@ -12,6 +12,7 @@ from consentry.contracts.parameters import create_parameters
 from consentry.contracts.standing import WINDOW_NAMES, get_values
 from consentry.ir.plan import RESULT_QUERY
 from consentry.model.errors import InvalidContractError
+from consentry.wire.attachments import AttachmentDraft
 from consentry.wire.contract import Contract, ContractDraft, ReuseDraft, Schedule, ScheduleDraft
 
 # JSON leaves these unescaped, and YAML rejects them or reads them as a line break.
@@ -33,7 +34,7 @@ class DraftForm(Struct, frozen=True):
 def restore_draft(contract: Contract) -> ContractDraft:
     """The defaults that `contract` received become explicit, except its escrows."""
     computation, terms = contract.computation, contract.reuse
-    inputs = dict(computation.queries)
+    inputs = {name: sql for name, sql in computation.queries if "." not in name}  # Not attached
     sql = inputs.pop(RESULT_QUERY, None)
     implied_approvers = {contract.requester, *contract.owners}
     standing = contract.standing if contract.is_parent else None  # A child's copy is ordinary.
@@ -71,6 +72,8 @@ def restore_draft(contract: Contract) -> ContractDraft:
         ),
         retain_inputs=contract.retain_inputs,
         deliver=contract.deliver,
+        attachments={item.name: AttachmentDraft(item.frame_id) for item in contract.attached_frames}
+        | {item.name: AttachmentDraft(run_id=item.run_id) for item in contract.attached_runs},
         share_join_keys=computation.shared_join_keys,
         omit_small_groups=bool(
             computation.group_guard and computation.group_guard.omits_small_groups

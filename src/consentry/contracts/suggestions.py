@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from consentry.ir.plan import Fragment, Plan
+from consentry.ir.plan import ATTACHED_SCHEMA, Fragment, Plan
 from consentry.ir.scans import NotNull
 from consentry.wire.contract import Contract
 
@@ -24,6 +24,8 @@ def _suggest_time_ranges(contract: Contract, plan: Plan) -> Iterator[str]:
     for fragment in plan.fragments:
         columns = schemas[fragment.owner, fragment.table].columns
         names = [column.name for column in columns if column.type.startswith(_TIME_TYPES)]
+        if fragment.owner == ATTACHED_SCHEMA:
+            continue
         if names and _is_unbounded(fragment, names) and fragment.name not in targets:
             yield (
                 f"Every row of {fragment.table} can leave, however old. If the analysis concerns "
@@ -50,7 +52,8 @@ def _suggest_owner_joins(plan: Plan) -> Iterator[str]:
 
 
 def _suggest_shared_keys(contract: Contract, plan: Plan) -> Iterator[str]:
-    for item in plan.key_suggestions if contract.conditions.allows_single_values else ():
+    allows_keys = contract.conditions.allows_single_values and not contract.attached_runs
+    for item in plan.key_suggestions if allows_keys else ():
         yield (
             f"With share_join_keys: [{', '.join(item.key_names)}], only the rows of "
             f"{plan.get_fragment(item.target_fragment).table} with a matching "

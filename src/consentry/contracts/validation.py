@@ -56,6 +56,9 @@ IDENTIFIER = NameFormat(
     re.compile(r"[^\W\d]\w{0,62}"),
     "up to 63 letters, digits or underscores, not starting with a digit",
 )
+QUERY = NameFormat(
+    re.compile(rf"(attached\.)?{IDENTIFIER.pattern.pattern}"), IDENTIFIER.description
+)
 COLUMN = NameFormat(
     re.compile(r"(?=.{,512}$)[^.]+\.[^\x00-\x1f]+"), "table.column, such as watchlist.account_id"
 )

@@ -220,9 +220,7 @@ class WorkerEngine:
         try:
             with open_object_files(self._config) as files:
                 reader = ObjectReader(files.open_result(result.blob_id, "r"))
-                if partition is None:
-                    return reader.read_result_chunk(chunk_index)
-                return reader.read_partition_chunk(partition, chunk_index)
+                return reader.read_chunk(chunk_index, partition)
         except IndexError:
             raise InvalidRequestError(f"chunk_index={chunk_index} is out of range") from None
         except OSError as error:

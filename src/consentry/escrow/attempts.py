@@ -51,7 +51,10 @@ class Execution:
 
     @property
     def snapshots(self) -> Snapshots:
-        return self.held.get_snapshots(self.entry.contract.owners)
+        contract = self.entry.contract
+        return self.held.get_snapshots(
+            contract.approvers if contract.attached_runs else contract.owners
+        )
 
 
 class AttemptRunner:
@@ -117,7 +120,7 @@ class AttemptRunner:
             run_id=request.run_id,
             slot=request.slot,
             escrow=resources.member,
-            origin_ids=tuple(origin_ids),
+            origin_ids=(*entry.contract.attached_origin_ids, *origin_ids),
             snapshots=request.snapshots,
         )
         task = resources.tasks.start(execute())

@@ -14,6 +14,7 @@ from consentry.consent.resources import Resources
 from consentry.contracts.description import is_data_failure
 from consentry.escrow.admission import Admission, Reservation, format_requester
 from consentry.escrow.attempts import AttemptRunner, Execution
+from consentry.escrow.fetch.attachments import AttachedInputs
 from consentry.escrow.fetch.input_fetcher import InputFetcher
 from consentry.escrow.fetch.input_tasks import InputTasks
 from consentry.escrow.fetch.join_keys import KeySender
@@ -24,7 +25,7 @@ from consentry.escrow.stages.coordination import run_tasks
 from consentry.escrow.stages.layout import ExecutionLayout, create_layout
 from consentry.escrow.stages.sessions import Sessions
 from consentry.escrow.store.object_store import ObjectStore
-from consentry.escrow.store.objects import StoredResult, check_retention
+from consentry.escrow.store.objects import Origin, StoredResult, check_retention
 from consentry.escrow.store.saved_steps import Reuse, SavedSteps
 from consentry.escrow.store.step_access import StepAccess
 from consentry.escrow.store.step_pieces import StepPieces
@@ -36,6 +37,7 @@ from consentry.ledger.interface import Record
 from consentry.ledger.messages import MESSAGE_BYTES_MAX
 from consentry.model.errors import ConflictError, ConsentryError, RefusedError, UnavailableError
 from consentry.planner.task_graph import create_graph
+from consentry.protocol.attaching import get_result_terms
 from consentry.protocol.graphs import list_passes, verify_graph
 from consentry.runtime.tasks import gather_or_cancel, retry_while_unavailable, wait_for_first
 from consentry.runtime.timings import enter_phase
@@ -151,13 +153,15 @@ class Jobs:
 
         async def fetch_inputs() -> ExecutionLayout:
             nonlocal layout
-            await InputTasks(graph, fetcher, admission.job_bytes_min).run_tasks()
+            await attached.open_sources()
+            await InputTasks(graph, fetcher, attached, admission.job_bytes_min).run_tasks()
             sizes = fetcher.sum_fragment_bytes(), fetcher.list_pending()
             layout = await create_layout(resources, execution, graph, *sizes, admission, reuse)
             await fetcher.stage_large_inputs(layout.list_pulled_inputs())
             return layout
 
         enter_phase("transfer")
+        attached = AttachedInputs(resources, self._contracts, execution)
         if "shared_keys" in list_passes(graph):
             # The audit trail needs the contract behind a release, even if no result follows.
             await history.append_records([self._contracts.create_record(execution.entry)])
@@ -174,8 +178,9 @@ class Jobs:
             inputs, pieces = await run_tasks(
                 resources, sessions, execution, request, layout, fetcher.list_inputs()
             )
+            origins = (*attached.origins.values(), *(reuse.origins if reuse else ()))
             return await self._finish_job(
-                execution, reservation, reuse, layout.graph, inputs, pieces
+                execution, reservation, reuse, origins, layout.graph, inputs, pieces
             )
         except (ConflictError, RefusedError, StepUnavailableError) as error:
             if reuse is not None and isinstance(error, DamagedStepError):
@@ -205,6 +210,7 @@ class Jobs:
         execution: Execution,
         reservation: Reservation,
         reuse: Reuse | None,
+        origins: tuple[Origin, ...],
         graph: TaskGraph,
         inputs: Sequence[StagedInput],
         pieces: Mapping[str, tuple[StepPiece, ...]],
@@ -236,12 +242,13 @@ class Jobs:
             raise
         enter_phase("store")
         pieces = {**pieces, **{name: (piece,) for name, piece in output.steps.items()}}
-        return await self._store_output(execution, reuse, job, output, pieces)
+        return await self._store_output(execution, reuse, origins, job, output, pieces)
 
     async def _store_output(
         self,
         execution: Execution,
         reuse: Reuse | None,
+        origins: tuple[Origin, ...],
         job: Job,
         output: JobOutput,
         pieces: Mapping[str, tuple[StepPiece, ...]],
@@ -254,7 +261,7 @@ class Jobs:
             contract_id=entry.contract_id,
             approvers=contract.approvers,
             snapshots=snapshots,
-            origins=reuse.origins if reuse else (),
+            origins=origins,
             expires_at=contract.expires_at,
             requester=format_requester(contract),
             run_id=attempt.run_id,
@@ -284,6 +291,7 @@ class Jobs:
             tuple(origin.origin_id for origin in result.origins),
             reuse.labels if reuse else (),
             result.conditions,
+            get_result_terms(entry.contract_id, contract),
         )
         history = RunHistory(resources, contract.requester, entry.contract_id, attempt.run_id)
         # Each node looks for saved steps in its own replica, which could otherwise lag by a second.

@@ -156,6 +156,7 @@ class OpenDelivery(Request[ResultChunk], frozen=True):
     lane: ClassVar[Lane] = Lane.DELIVERY
     permit_set: PermitSet
     chunk_index: int
+    is_schema_only: bool = False
 
 
 class ReadDelivery(Request[ResultChunk], frozen=True):

@@ -8,7 +8,7 @@ from consentry.consent.permits.attempts import Attempts
 from consentry.consent.permits.releases import OpenRelease, ReleaseLog
 from consentry.consent.resources import Resources
 from consentry.escrow.messages import DeliveryClosedError, OpenDelivery, ReadDelivery, ResultChunk
-from consentry.escrow.store.objects import EVICTED, StoredResult, get_result_key
+from consentry.escrow.store.objects import EVICTED, StoredResult, get_delivered_key, get_result_key
 from consentry.ledger.interface import CLOSED_PREFIX
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import (
@@ -34,6 +34,7 @@ class _Stream:
     blob: Blob
     partition: ResultPartition | None
     expires_at: float
+    is_schema_only: bool
     key: str = ""
     byte_count: int = 0
     is_complete: bool = False
@@ -55,7 +56,15 @@ class ResultSender:
         resources, attempt = self._resources, request.permit_set.attempt
         result, guard = await self._check_release(peer, request.permit_set)
         partition = result.get_partition(peer.member)
-        stream = _Stream(peer, attempt.attempt_id, result.blob, partition, result.expires_at)
+        stream = _Stream(
+            peer,
+            attempt.attempt_id,
+            result.blob,
+            partition,
+            result.expires_at,
+            request.is_schema_only,
+        )
+        row_filter = result.partition_by and f"{result.partition_by} = '{peer.member}'"
 
         async def stop_stream(is_received: bool) -> ReleaseClosure:
             self._streams.pop(stream.key, None)
@@ -72,7 +81,7 @@ class ResultSender:
             destination=peer.node,
             recipient=attempt.recipient,
             proxy=attempt.proxy,
-            row_filter=result.partition_by and f"{result.partition_by} = '{peer.member}'",
+            row_filter="false" if request.is_schema_only else row_filter,
         )
         preparation = resources.tasks.start(
             self._prepare_chunk(result, stream, request.chunk_index)
@@ -124,13 +133,15 @@ class ResultSender:
         if stream.key not in self._streams:
             raise UnavailableError("the delivery was stopped")
         data, is_last = chunk
+        if stream.is_schema_only:  # An IPC message starts with a marker and its length.
+            data, is_last = data[: 8 + int.from_bytes(data[4:8], "little")], True
         stream.byte_count += len(data)
         stream.is_complete |= is_last
         return ResultChunk(stream.key, data, is_last)
 
     async def _read_chunk(self, stream: _Stream, chunk_index: int) -> tuple[bytes, bool]:
         blob = stream.blob
-        if chunk_index < 0:
+        if chunk_index < 0 or (chunk_index and stream.is_schema_only):
             raise InvalidRequestError(f"invalid chunk_index {chunk_index}")
         try:
             await self._resources.blobs.ensure_local(blob)
@@ -148,7 +159,7 @@ class ResultSender:
     ) -> tuple[bytes, bool]:
         """Read the first chunk, and make this the only result that the escrow delivers."""
         resources, result_id = self._resources, result.blob.blob_id
-        key = f"delivered/{result.contract_id}/{result.run_id}"
+        key = get_delivered_key(result.contract_id, result.run_id)
         chunk, (chosen,) = await asyncio.gather(
             self._read_chunk(stream, chunk_index),
             resources.ledger.decide([resources.create_record(key, result_id)]),

@@ -55,6 +55,10 @@ class Fetch(Struct, frozen=True, omit_defaults=True, tag="fetch"):
         return self.fragment.name
 
 
+class Attach(Fetch, frozen=True, tag="attach"):
+    """Evaluates `fragment.spec` at the escrow, over an attached frame or result."""
+
+
 class Load(Struct, frozen=True, tag="load"):
     """Reads a saved step. Each reader evaluates `sql` on its own pieces, as `saved_step`."""
 
@@ -217,7 +221,7 @@ class Iterate(Struct, frozen=True, tag="iterate"):
 
 Check = CheckKeys | CheckGroups | CheckResult
 # These exchange data with owners. One node runs them, before the partition count is chosen.
-InputTask = Fetch | SendKeys | CheckKeys | Iterate
+InputTask = Fetch | Attach | SendKeys | CheckKeys | Iterate
 # These stay within the escrow, on any of its nodes.
 EscrowTask = Load | Exchange | Compute
 Task = InputTask | EscrowTask | CheckGroups | Save

@@ -15,6 +15,7 @@ ColumnUse = Literal["join", "filter", "group", "aggregate", "output"]
 
 STAGED_ROW_ID = "__consentry_row"  # A unique BIGINT column that the escrow adds to a fragment
 MIN_GROUP_SIZE_PARAMETER = "_min_group_size"  # The escrow binds it to the strictest condition
+ATTACHED_SCHEMA = "attached"  # Stands for the owner of the table `attached.<name>`
 RESULT_QUERY = "sql"  # Name of the query that comes from the contract's `sql` field
 JOIN_KEY_COUNT_MAX = 1_000_000  # With more keys, none is sent and owners release the whole fragment
 

@@ -41,7 +41,7 @@ from consentry.wire.records import (
     get_sequence_number,
 )
 
-_RESERVED_NAME = "alliance"  # In SQL, the union of all owners' tables
+_RESERVED_NAMES = ("alliance", "attached")  # Schemas in SQL
 _VERIFY_KEY_BYTES = 32
 _NOTIFICATION_TIMEOUT_SECONDS = 2.0
 
@@ -64,8 +64,8 @@ def read_bootstrap_roster(directory: Path) -> tuple[MemberInfo, ...]:
 def check_member(member: MemberInfo) -> None:
     """Check every field of `member` except its certificate."""
     MEMBER.check_name("member", member.name)
-    if member.name == _RESERVED_NAME:
-        raise InvalidRequestError(f"the member name {_RESERVED_NAME!r} is reserved")
+    if member.name in _RESERVED_NAMES:
+        raise InvalidRequestError(f"the member name {member.name!r} is reserved")
     if len(member.nodes) not in NODE_COUNTS:
         raise InvalidRequestError(f"a member has 1, 3 or 5 nodes, not {len(member.nodes)}")
     if len(member.verify_key) != _VERIFY_KEY_BYTES:

@@ -38,8 +38,10 @@ from consentry.ledger.interface import Ledger
 from consentry.node.webhook_sender import WebhookSender
 from consentry.node.webhooks import Webhooks
 from consentry.owner.fragments import FragmentSender
+from consentry.owner.frames import FrameSender
 from consentry.owner.request_keys import RequestKeys
 from consentry.owner.retained_outputs import RetainedOutputs
+from consentry.runs.attachments import AttachmentResolver
 from consentry.runs.catalogs import Catalogs
 from consentry.runs.coordination import Coordinator
 from consentry.runs.delivery import Deliveries
@@ -80,7 +82,6 @@ class Services:
         retained_outputs = RetainedOutputs(resources, self.policies)
         router = Router(resources)
         catalogs = Catalogs(resources, router)
-        drafter = Drafter(resources, contracts, catalogs, router)
         coordinator = Coordinator(resources, contracts, router, issued_permits)
 
         self.admission = Admission(limits)
@@ -106,9 +107,11 @@ class Services:
         self.revocations = Revocations(
             resources, invalidator, self.holdings, coverage, older_attempts
         )
+        self.deliveries = Deliveries(resources, attempts, coordinator)
+        attachments = AttachmentResolver(resources, self.deliveries)
+        drafter = Drafter(resources, contracts, catalogs, router, attachments)
         self.gateway = Gateway(resources, contracts, catalogs, drafter, coordinator)
         self.schedules = self.gateway.schedules
-        self.deliveries = Deliveries(resources, attempts, coordinator)
         self.leases = Leases(resources)
         self.webhooks = Webhooks(resources)
 
@@ -129,6 +132,7 @@ class Services:
             drafter.start,
             Approvals(resources, contracts, decisions, permits).start,
             permits.start,
+            FrameSender(resources, contracts, releases).start,
             Preconditions(resources, contracts, releases).start,
             Comparisons(resources, contracts, releases).start,
             FragmentSender(

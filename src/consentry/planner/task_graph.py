@@ -6,6 +6,7 @@ from itertools import groupby
 from msgspec.structs import replace
 
 from consentry.ir.graph import (
+    Attach,
     CheckGroups,
     CheckKeys,
     Compute,
@@ -21,7 +22,7 @@ from consentry.ir.graph import (
     create_inputs,
 )
 from consentry.ir.passes import Pass, find_excluded_passes
-from consentry.ir.plan import Plan
+from consentry.ir.plan import ATTACHED_SCHEMA, Plan
 from consentry.model.thresholds import get_thresholds
 from consentry.protocol.constraints import Constraints
 from consentry.protocol.key_checks import list_checked_joins
@@ -46,8 +47,10 @@ def create_graph(plan: Plan, flows: Flows, constraints: Constraints) -> TaskGrap
     else:
         joins = list_checked_joins(flows, plan, constraints)
         input_tasks = _check_keys(plan, list(map(CheckKeys, joins)))
+    attached = [Attach(item) for item in plan.fragments if item.owner == ATTACHED_SCHEMA]
+    names = {task.name for task in attached}
     return TaskGraph(
-        tuple(input_tasks),
+        (*attached, *(task for task in input_tasks if task.name not in names)),
         tuple(Load(step.name, step.sql) for step in plan.reused_steps),
         create_result_task(plan, constraints),
         constraints.result_check,

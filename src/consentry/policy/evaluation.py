@@ -54,7 +54,7 @@ class Evaluation(Struct, frozen=True):
 def evaluate_limits(contract: Contract, member: str, policy: Policy) -> Evaluation:
     """Apply the part of `policy` that binds officers too. The action is approve or reject."""
     message = f"the contract is within the limits of {member}"
-    if member not in contract.owners:
+    if member not in contract.senders:
         return Evaluation("approve", message, escrows=contract.escrows)
     escrows = tuple(
         escrow for escrow in contract.escrows if matches_member(policy.trusted_escrows, escrow)

@@ -151,6 +151,14 @@ VARIABLES: dict[str, tuple[str, Callable[[Contract, str], Any]]] = {
         _TEXT,
         lambda contract, _: contract.deliver.partition_by.lower() if contract.deliver else "",
     ),
+    "contract.attached_frames": (
+        "map<string,int>",
+        lambda contract, _: {item.name: item.row_count for item in contract.attached_frames},
+    ),
+    "contract.attached_runs": (
+        _TEXT_LIST,
+        lambda contract, _: [item.name for item in contract.attached_runs],
+    ),
     "contract.template_hash": (_TEXT, lambda contract, _: get_template_hash(contract)),
     "contract.function_hash": (_TEXT, lambda contract, _: get_function_hash(contract) or ""),
 }

@@ -107,10 +107,10 @@ class Closing:
     def set_contract(self, contract: Contract) -> list[str]:
         """Return the members that may send under the execution attempt."""
         escrow = self.attempt.escrow
-        owners = [owner for owner in contract.owners if owner != escrow]
+        owners = [owner for owner in contract.senders if owner != escrow]
         self.unstopped_owners = set(owners)
         self._add_owner_evidence(self.unstopped_owners)
-        if escrow in contract.owners or contract.flows.key_flows:
+        if escrow in contract.senders or contract.flows.key_flows:
             return [*owners, escrow]
         self.evidence.add(Evidence.ESCROW_ONLY_RECEIVES)
         return owners

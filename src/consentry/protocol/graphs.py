@@ -8,6 +8,7 @@ from collections.abc import Iterator, Mapping
 
 from consentry.ir.columns import OWNER_COLUMN_NAME
 from consentry.ir.graph import (
+    Attach,
     CheckGroups,
     CheckKeys,
     Compute,
@@ -24,6 +25,7 @@ from consentry.ir.graph import (
     TaskInput,
 )
 from consentry.ir.passes import Pass, find_excluded_passes
+from consentry.ir.plan import ATTACHED_SCHEMA
 from consentry.ir.scans import Distinct, KeyRange, KeySet, Limit, ScanSpec
 from consentry.model.errors import PermissionDeniedError
 from consentry.protocol.constraints import Constraints
@@ -94,6 +96,10 @@ def _iter_malformations(graph: TaskGraph) -> Iterator[str]:
 
 def _has_valid_inputs(task: Task, earlier: Mapping[str, Task]) -> bool:
     match task:
+        case Attach():
+            return task.fragment.owner == ATTACHED_SCHEMA and task.narrowed_by is None
+        case Fetch(fragment) if fragment.owner == ATTACHED_SCHEMA:
+            return False
         case Fetch(narrowed_by=None):
             return True
         case Fetch(narrowed_by=str(name)):

@@ -23,6 +23,11 @@ from consentry.protocol.approving import (
     get_coverage_end,
     get_guard_keys,
 )
+from consentry.protocol.attaching import (
+    create_attachment_error,
+    find_widened_term,
+    get_result_terms,
+)
 from consentry.protocol.retaining import get_term_scope, list_permit_terms
 from consentry.wire.consent import Attempt, Permit
 from consentry.wire.contract import Conditions, Contract, is_recipient
@@ -102,10 +107,16 @@ def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, G
     check_unexpired(issuer, state.now, contract.expires_at)
     # 5. P1, P2: the issuer approves it under its current policy, for this escrow, unrevoked.
     _check_decision(issuer, attempt, state.decision, state.stored_keys)
-    conditions = contract.conditions.merge(state.decision.conditions)
+    #    P1, P2: so it does each origin of an attached run, whose conditions carry over.
+    added, attached = state.decision.conditions, {}
+    for origin_id in filter(state.origins.__contains__, contract.attached_origin_ids):
+        attached[origin_id] = _check_attached_origin(request, state, state.origins[origin_id])
+        carried = state.origins[origin_id].contract.conditions.merge(attached[origin_id].conditions)
+        added = added.merge(replace(carried, pre=()))
+    conditions = contract.conditions.merge(added)
     #    Its own preconditions come first, so the requester's reveal nothing about refused rows.
     conditions = replace(conditions, pre=state.decision.conditions.merge(conditions).pre)
-    # 6. P1, P2: the same holds for each origin. An execution permit omits any other origin, and
+    # 6. P1, P2: the same holds for a step's origins. An execution permit omits any other, and
     #    the escrow recomputes. A delivery is refused, because the result derives from the origin.
     #    A delivery permit includes the origins' conditions, so the escrow checks the result
     #    against them. P4: they only tighten, so that refusal is final.
@@ -113,7 +124,7 @@ def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, G
         for origin in state.origins.values():
             if origin.decision is not None:
                 conditions = conditions.merge(replace(origin.decision.conditions, pre=()))
-    origins = {
+    origins = attached | {
         origin_id: origin.decision
         for origin_id, origin in state.origins.items()
         if origin.decision is not None and _allows_reuse(request, state, origin, conditions)
@@ -130,7 +141,7 @@ def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, G
     )
     snapshots = pin.snapshots if attempt.kind == "execution" and not attempt.snapshots else {}
     if attempt.kind == "execution":  # The escrow evaluates the contract's postconditions last.
-        conditions = replace(conditions, post=state.decision.conditions.post)
+        conditions = replace(conditions, post=added.post)
     permit = Permit(
         attempt.attempt_id,
         guarded.variant,
@@ -267,6 +278,23 @@ def check_escrow(issuer: str, decision: DecisionRecord, escrow: str) -> None:
             issuer,
             f"{issuer} does not trust {escrow} as an escrow. List another escrow.",
         )
+
+
+def _check_attached_origin(
+    request: PermitRequest, state: IssuerState, approval: OriginApproval
+) -> DecisionRecord:
+    """Unlike a saved step, an attached run cannot be computed again, so this refuses the run."""
+    issuer, origin, decision = request.issuer, approval.contract, approval.decision
+    if decision is None:
+        raise create_revoked_error(issuer, None)
+    _check_decision(issuer, request.attempt, decision, state.stored_keys)
+    if request.attempt.kind == "execution":
+        check_unexpired(issuer, state.now, get_coverage_end(origin))
+    cause = find_widened_term(request.contract, get_result_terms("", origin))
+    # The attached run may itself have read a step of `origin`.
+    if cause is not None and not (origin.reuse and origin.reuse.admits(request.contract)):
+        raise create_attachment_error(issuer, cause)
+    return decision
 
 
 def _allows_reuse(

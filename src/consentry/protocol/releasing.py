@@ -24,6 +24,7 @@ from consentry.protocol.constraints import merge_constraints
 from consentry.protocol.containment import find_key_flow
 from consentry.protocol.issuing import check_holder, check_members, get_next_roster_key
 from consentry.protocol.key_checks import list_checked_joins
+from consentry.wire.attachments import AttachedFrame
 from consentry.wire.consent import Attempt, Permit
 from consentry.wire.contract import Conditions, Contract
 from consentry.wire.records import PermitSet, ScopeGeneration
@@ -66,6 +67,13 @@ class PreconditionContent(_ContractContent):
 
 
 @dataclass(frozen=True, slots=True)
+class FrameContent(_ContractContent):
+    """The requester's member to holder."""
+
+    frame: AttachedFrame
+
+
+@dataclass(frozen=True, slots=True)
 class JoinKeyContent(_ContractContent):
     """Holder to owner."""
 
@@ -97,7 +105,12 @@ class ResultContent:
 
 # What would leave, as the sender's own ledger describes it
 ReleaseContent = (
-    FragmentContent | PreconditionContent | JoinKeyContent | KeyCheckContent | ResultContent
+    FragmentContent
+    | FrameContent
+    | PreconditionContent
+    | JoinKeyContent
+    | KeyCheckContent
+    | ResultContent
 )
 
 
@@ -187,6 +200,9 @@ def _check_flow(release: Release) -> None:
         case FragmentContent() | PreconditionContent():
             holder, kind = release.receiver, "execution"
             is_declared = member in content.contract.owners
+        case FrameContent(contract=contract, frame=frame):
+            holder, kind = release.receiver, "execution"
+            is_declared = member == contract.requester and frame in contract.attachments
         case JoinKeyContent(contract=contract, flow=flow):
             holder, kind = release.sender, "execution"
             approved = find_key_flow(contract.flows, content.plan.plan, flow)
@@ -216,7 +232,7 @@ def _check_flow(release: Release) -> None:
 def _check_content(release: Release) -> None:
     content = release.content
     match content:
-        case FragmentContent() | PreconditionContent() | KeyCheckContent():
+        case FragmentContent() | FrameContent() | PreconditionContent() | KeyCheckContent():
             # Conditions limit the result, not the fragment.
             check_plan_ids(release.sender.member, content.plan, release.permits)
         case JoinKeyContent():

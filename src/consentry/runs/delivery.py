@@ -85,7 +85,9 @@ class Fetch:
         unavailable_members: set[str],
         reset_counts: Counter[NodeId],
         has_escrow_majority: bool,
+        is_schema_only: bool,
     ) -> None:
+        self._is_schema_only = is_schema_only
         self._has_escrow_majority = has_escrow_majority  # Evidence for the first attempt only
         self._reset_counts = reset_counts
         self._unavailable_members = unavailable_members
@@ -93,7 +95,7 @@ class Fetch:
         self._resources = resources
         self._attempts = attempts
         self._status = status
-        self._result = result
+        self.result = result
         self._recipient = recipient
         self._fetch_id = fetch_id
         self._reset_client = reset_client
@@ -262,7 +264,7 @@ class Fetch:
         return await self._request_chunk(delivery, delivery.sender, request)
 
     def _register_delivery(self) -> _Delivery:
-        result = self._result
+        result = self.result
 
         async def stop_attempt() -> None:
             self.abort()
@@ -301,7 +303,7 @@ class Fetch:
                 # P4: a refusal is final, and the run may commit a result of another escrow.
                 await self._wait_for_commit()
             raise
-        request = OpenDelivery(held.permit_set, self._chunk_index)
+        request = OpenDelivery(held.permit_set, self._chunk_index, self._is_schema_only)
 
         async def open_at_node(node: NodeId) -> tuple[NodeId, ResultChunk]:
             return node, await self._request_chunk(delivery, node, request)
@@ -316,7 +318,7 @@ class Fetch:
 
         Only the escrow can close a delivery's permits, so none is taken while it has no majority.
         """
-        result, transport = self._result, self._resources.transport
+        result, transport = self.result, self._resources.transport
 
         async def check_member(first: NodeId) -> NodeId:
             # The escrow verifies each approver's permit with the key in its roster.
@@ -383,7 +385,7 @@ class Fetch:
 
     async def _return_permits(self, delivery: _Delivery) -> None:
         """Return them through the escrow, without whose fence no issuer closes a permit."""
-        sender = delivery.sender or NodeId(self._result.escrow, self._result.node_index)
+        sender = delivery.sender or NodeId(self.result.escrow, self.result.node_index)
         end = self._resources.signer.sign(DeliveryEnd(delivery.held.attempt_id))
         request = EndDelivery(delivery.held.attempt, delivery.held.list_variants(), end.signature)
         await call_from_node(self._resources.transport, sender, request)
@@ -410,6 +412,8 @@ class Deliveries:
         fetch_id: str,
         reset_client: Callable[[], None],
         proxy: str | None = None,
+        *,
+        is_schema_only: bool = False,
     ) -> Fetch:
         """Return once the first chunk has arrived, so that a refusal precedes any response."""
         resources = self._resources
@@ -450,6 +454,7 @@ class Deliveries:
             self._unavailable_members,
             self._reset_counts,
             driver is not None and driver.claim_majority_evidence(result),
+            is_schema_only,
         )
         try:
             await self._prefetch_first_chunk(fetch, report)
@@ -459,6 +464,15 @@ class Deliveries:
                 record_refusal(resources, status, error.to_info())
             raise
         return fetch
+
+    async def fetch_schema(self, user: User, run_id: str) -> tuple[ResultReference, bytes]:
+        """Return the run's result and its Arrow schema, by a delivery without rows."""
+        fetch_id = self._resources.environment.create_id()
+        fetch = await self.open_fetch(user, run_id, fetch_id, lambda: None, is_schema_only=True)
+        try:
+            return fetch.result, await fetch.read_chunk()
+        finally:
+            fetch.close()
 
     async def _prefetch_first_chunk(self, fetch: Fetch, report: RunReport) -> None:
         """Prefer a refusal to a roster wait, because a removed member may never return."""

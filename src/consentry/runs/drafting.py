@@ -20,6 +20,7 @@ from consentry.contracts.table_rules import UNDETERMINED_TYPE
 from consentry.contracts.term_versions import compute_required_version, find_later_terms
 from consentry.contracts.validation import DURATION_SECONDS_MAX
 from consentry.ir.plan import (
+    ATTACHED_SCHEMA,
     RESULT_QUERY,
     Column,
     GroupGuard,
@@ -34,6 +35,13 @@ from consentry.model.encoding import compute_digest
 from consentry.model.errors import InvalidContractError, UnavailableError
 from consentry.model.identity import User
 from consentry.policy.document import matches_member
+from consentry.runs.attachments import (
+    AttachmentResolver,
+    ResolvedAttachment,
+    add_implied_terms,
+    bind_attachments,
+    get_attached_schema,
+)
 from consentry.runs.catalogs import Catalogs
 from consentry.runs.routing import ESCROW_AFFINITY, Router
 from consentry.runs.type_conflicts import plan_draft
@@ -52,8 +60,14 @@ _StaleTables = dict[tuple[str, str], PublishedTable]  # By unreachable owner and
 
 class Drafter:
     def __init__(
-        self, resources: Resources, contracts: Contracts, catalogs: Catalogs, router: Router
+        self,
+        resources: Resources,
+        contracts: Contracts,
+        catalogs: Catalogs,
+        router: Router,
+        attachments: AttachmentResolver,
     ) -> None:
+        self._attachments = attachments
         self._resources = resources
         self._contracts = contracts
         self._catalogs = catalogs
@@ -72,6 +86,8 @@ class Drafter:
     async def _create_contract(self, user: User, draft: ContractDraft) -> SignedContract:
         resources, member = self._resources, self._resources.member
         started_at = asyncio.get_running_loop().time()
+        attached = await self._attachments.resolve_attachments(user, draft)
+        draft = add_implied_terms(draft, attached) if attached else draft
         self._check_members(draft)
         recipients = draft.recipients or (f"{member}/{user.name}",)
         candidates = [] if draft.escrows else self._rank_escrows(draft, recipients)
@@ -90,12 +106,14 @@ class Drafter:
         table_names = None
         if not all(map(self._catalogs.has_catalog, draft.owners)):
             table_names = await resources.engine.find_tables(_list_queries(draft))
-            resources.tasks.start(self._prefetch_plan(draft, parameters, table_names))
+            resources.tasks.start(self._prefetch_plan(draft, attached, parameters, table_names))
         catalogs = await self._catalogs.get_catalogs(members)
         if table_names is None:
             table_names = _guess_tables(draft, catalogs)
         try:
-            computation, plan, checks = await self._plan(draft, parameters, table_names, catalogs)
+            computation, plan, checks = await self._plan(
+                draft, attached, parameters, table_names, catalogs
+            )
             is_confirmation_needed = checks.has_unnamed_columns or checks.tables != table_names
             table_names = checks.tables
         except InvalidContractError:  # The cause may be a catalog whose invalidation was lost.
@@ -103,7 +121,9 @@ class Drafter:
             table_names = await resources.engine.find_tables(_list_queries(draft))
         if is_confirmation_needed:
             catalogs |= await self._catalogs.confirm_catalogs(draft.owners, started_at)
-            computation, plan, _ = await self._plan(draft, parameters, table_names, catalogs)
+            computation, plan, _ = await self._plan(
+                draft, attached, parameters, table_names, catalogs
+            )
         flows = create_flows(plan)
         now = submitted_at if standing else resources.environment.get_time()
         contract = Contract(
@@ -140,6 +160,7 @@ class Drafter:
             expires_at=now + valid_seconds,
             nonce=resources.environment.create_id(),
         )
+        contract = bind_attachments(contract, attached) if attached else contract
         version = compute_required_version(contract)
         escrows = draft.escrows or await self._choose_escrows(draft, candidates, catalogs, version)
         contract = replace(contract, format_version=version, escrows=escrows)
@@ -179,6 +200,7 @@ class Drafter:
     async def _plan(
         self,
         draft: ContractDraft,
+        attached: Sequence[ResolvedAttachment],
         parameters: tuple[Parameter, ...],
         table_names: Sequence[_TableName],
         catalogs: dict[str, Catalog],
@@ -190,7 +212,12 @@ class Drafter:
             if owner not in catalogs
             for table in self._catalogs.get_invalidated_tables(owner)
         }
-        schemas = (_create_schema(name, draft.owners, catalogs) for name in table_names)
+        schemas = (
+            get_attached_schema(attached, name)
+            if owner == ATTACHED_SCHEMA
+            else _create_schema((owner, name), draft.owners, catalogs)
+            for owner, name in table_names
+        )
         request = PlanRequest(
             _list_queries(draft),
             tuple(_add_stale_subject(schema, stale_tables) for schema in schemas),
@@ -207,12 +234,13 @@ class Drafter:
     async def _prefetch_plan(
         self,
         draft: ContractDraft,
+        attached: Sequence[ResolvedAttachment],
         parameters: tuple[Parameter, ...],
         table_names: Sequence[_TableName],
     ) -> None:
         """Fill the plan cache. The owners' schemas are usually equal, so it is then a hit."""
         catalogs = await self._catalogs.get_first_catalogs(draft.owners)
-        await self._plan(draft, parameters, table_names, catalogs)
+        await self._plan(draft, attached, parameters, table_names, catalogs)
 
     def _prepare_nodes(self, owners: Sequence[str], escrow: str) -> None:
         """Start now what the run would otherwise wait for. See journal/cold-members.md."""
@@ -266,7 +294,7 @@ class Drafter:
             for candidate in candidates
             if all(
                 matches_member(catalogs[owner].trusted_escrows, candidate)
-                for owner in draft.owners
+                for owner in (*draft.owners, *([requester] if draft.attachments else []))
                 if owner in catalogs
             )
         )
@@ -302,6 +330,7 @@ def _guess_tables(draft: ContractDraft, catalogs: dict[str, Catalog]) -> list[_T
         for owner in catalogs.keys() & draft.owners
         if schema in ("alliance", owner) and any(t.name == name for t in catalogs[owner].tables)
     }
+    names.update((ATTACHED_SCHEMA, name.lower()) for name in draft.attachments)
     return sorted(names, key=lambda name: (name[0] or "", name[1]))
 
 

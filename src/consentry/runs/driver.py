@@ -271,6 +271,7 @@ class Driver:
             bool(others)
             and entry.contract.reuse is None  # Runs that share a step find it by their snapshots.
             and entry.contract.parent is None  # An owner may make it wait for a load.
+            and not entry.contract.attached_runs  # A permit for their origins cannot start early.
             and self._is_new_run
             and self._router.expects_rule_approvals(others)
         )
@@ -383,7 +384,8 @@ class Driver:
         self._retries.check_disk_space(nodes)
         if (stall := self._retries.get_pending_stall()) is not None:
             return stall
-        owners = () if delegation else contract.owners
+        pinning = contract.approvers if contract.attached_runs else contract.owners
+        owners = () if delegation else pinning
         snapshots = {owner: collector.approvals[owner][1].snapshots for owner in owners}
         unasked = [name for name in contract.approvers if name not in collector.node_indexes]
         # By the escrow node, which so keeps one connection to each approver.

@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 from consentry.ir.graph import (
+    Attach,
     CheckGroups,
     CheckKeys,
     Compute,
@@ -35,6 +36,9 @@ def describe_graph(contract: Contract, plan: Plan) -> tuple[TaskView, ...]:
 
 def _describe_task(graph: TaskGraph, task: Task) -> Iterator[TaskView]:
     match task:
+        case Attach(fragment):
+            sql = format_scan(fragment.spec, f"attached.{quote_identifier(fragment.table)}")
+            yield TaskView(task.name, "attach", (), f"Reads {fragment.table} at the escrow", sql)
         case Fetch(fragment, narrowed_by):
             text = f"Reads {fragment.table} at {fragment.owner or 'each owner'}"
             sql = format_scan(fragment.spec, quote_identifier(fragment.table))
@@ -76,6 +80,9 @@ def _describe_output(contract: Contract, graph: TaskGraph) -> Iterator[TaskView]
     for index, sql in enumerate(check.statements):
         text = "Refuses the result unless this postcondition holds"
         yield TaskView(f"_postcondition_{index}", "check_result", inputs, text, sql)
+    if contract.deliver is not None:
+        text = f"Divides the result by {contract.deliver.partition_by}, and checks each partition"
+        yield TaskView("_partitions", "check_result", inputs, text)
 
 
 def _list_inputs(task: Compute) -> tuple[str, ...]:

@@ -8,6 +8,7 @@ from msgspec import Struct, field
 from consentry.model.encoding import Tagged, compute_digest
 from consentry.model.identity import NodeId
 from consentry.wire.contract import Conditions
+from consentry.wire.origins import get_origin_id as get_origin_id
 from consentry.wire.retention import RetentionTerm
 
 ScopeKind = Literal["contract", "table", "purpose", "counterparty", "escrow", "rule", "retention"]
@@ -131,8 +132,3 @@ class DeletionReceipt(Tagged, frozen=True):
 def get_permitted_snapshots(attempt: Attempt, owner: str, permit: Permit) -> dict[str, str]:
     """Return the snapshot id, by table, that `owner` has signed for with `permit`."""
     return attempt.snapshots.get(owner) or permit.snapshots
-
-
-def get_origin_id(contract_id: str) -> str:
-    """Return the opaque name of an origin contract in attempts and permits."""
-    return compute_digest(("origin", contract_id))

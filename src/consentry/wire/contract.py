@@ -5,8 +5,9 @@ from typing import Any, Literal
 from msgspec import Struct, field
 
 from consentry.ir.graph import ResultPartitioning
-from consentry.ir.plan import Parameter, PlanRequest
+from consentry.ir.plan import ATTACHED_SCHEMA, Column, Parameter, PlanRequest
 from consentry.model.encoding import Tagged
+from consentry.wire.attachments import AttachedFrame, AttachedRun, Attachment, AttachmentDraft
 from consentry.wire.flows import Flows, FragmentFlow, JoinKeyFlow
 from consentry.wire.parameter_limits import ParameterLimits
 
@@ -131,6 +132,7 @@ class ContractDraft(Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
     omit_small_groups: bool = False  # Groups below `min_group_size` then do not refuse the run
     retain_inputs: bool = True  # If false, the run adds nothing to an escrow's retained inputs
     deliver: DeliveryTerms | None = None
+    attachments: dict[str, AttachmentDraft] = {}
 
 
 class ReuseTerms(Struct, frozen=True):
@@ -201,6 +203,7 @@ class Contract(Tagged, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     nonce: str
     has_default_escrows: bool = False  # The draft named none, so a copy chooses them again.
     deliver: DeliveryTerms | None = None
+    attachments: tuple[Attachment, ...] = ()
     # A standing contract never runs. Each of its runs has a child contract, with the same terms.
     standing: StandingTerms | None = None
     parent: Parent | None = None
@@ -227,6 +230,29 @@ class Contract(Tagged, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
             return None
         return ResultPartitioning(self.deliver.partition_by, tuple(self.recipient_members))
 
+    @property
+    def attached_frames(self) -> list[AttachedFrame]:
+        return [item for item in self.attachments if isinstance(item, AttachedFrame)]
+
+    @property
+    def attached_runs(self) -> list[AttachedRun]:
+        return [item for item in self.attachments if isinstance(item, AttachedRun)]
+
+    @property
+    def attached_origin_ids(self) -> list[str]:
+        return list(dict.fromkeys(key for run in self.attached_runs for key in run.origin_ids))
+
+    @property
+    def senders(self) -> tuple[str, ...]:
+        """The members that release rows: the owners, and the requester of an attached frame."""
+        if self.requester in self.owners or not self.attached_frames:
+            return self.owners
+        return (*self.owners, self.requester)
+
+    def get_attached_columns(self, name: str) -> tuple[Column, ...]:
+        tables = self.computation.tables
+        return next(t.columns for t in tables if (t.owner, t.table) == (ATTACHED_SCHEMA, name))
+
     def get_fragments(self, member: str) -> list[FragmentFlow]:
         """Return what may leave `member`: nothing unless it is an owner."""
         return self.flows.get_fragments(member) if member in self.owners else []
@@ -237,7 +263,14 @@ class Contract(Tagged, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
     def get_key_flows(self, member: str) -> list[JoinKeyFlow]:
         """Return the flows whose keys include values of `member`."""
         names = {fragment.name for fragment in self.get_fragments(member)}
+        if member == self.requester:
+            names.update(f.name for f in self.flows.fragments if f.owner == ATTACHED_SCHEMA)
         return [flow for flow in self.flows.key_flows if flow.source_fragment in names]
+
+    def get_source_name(self, flow: JoinKeyFlow) -> str:
+        """Return the table of the keys of `flow`, as SQL names it."""
+        source = self.flows.get_fragment(flow.source_fragment)
+        return f"{source.owner or 'alliance'}.{source.table}"
 
     def get_key_receivers(self, *flows: JoinKeyFlow) -> list[str]:
         """Return the owners to which the escrow sends the keys of any of `flows`."""

@@ -17,6 +17,7 @@ id, if any, as their subject.
 | `coverage/<contract>/<n>/<digest>`       | `CoverageRecord`; its time is the expiry     |
 | `plan/<digest>`                          | Empty: the member derived this plan itself   |
 | `origin/<origin id>`                     | Contract id                                  |
+| `frame/<frame id>`                       | `StoredFrame`                                |
 | `slot/<contract>/<n>`                    | `SlotRecord`                                 |
 | `window/<contract>/<end>`                | `SlotRecord` of that window's one run        |
 | `schedule/<contract>`                    | First `RunRecord`; open while it fires       |

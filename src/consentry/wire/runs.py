@@ -71,6 +71,16 @@ class RefusedSubmission(Struct, frozen=True):
     error: ErrorInfo
 
 
+class ResultTerms(Struct, frozen=True, array_like=True):
+    """What limits a contract that attaches the result."""
+
+    contract_id: str
+    purpose: str
+    recipients: tuple[str, ...]
+    expires_at: float
+    is_partitioned: bool
+
+
 class ResultReference(Struct, frozen=True):
     """Names a stored result by a random id, since a digest would disclose its content."""
 
@@ -83,6 +93,7 @@ class ResultReference(Struct, frozen=True):
     reused_labels: tuple[str, ...]
     # Those that the result was checked against. None in records of releases up to 0.3.0
     conditions: Conditions | None = None
+    terms: ResultTerms | None = None  # None in records of releases up to 0.5.0
 
 
 class Outcome(Struct, frozen=True, omit_defaults=True):

@@ -7,6 +7,7 @@ from msgspec import Meta, Struct
 
 from consentry.ir.plan import Column
 from consentry.model.errors import ErrorInfo, RefusalReason, RunPendingError
+from consentry.wire.attachments import Attachment
 from consentry.wire.consent import Scope
 from consentry.wire.contract import Conditions, Contract, GroupSizeWaiver
 
@@ -296,6 +297,7 @@ class AuditedContract(Struct, frozen=True):
     parameters: dict[str, str]  # JSON values
     approved_by: tuple[str, ...]  # This member's officers, or "rule:<name>"
     partition_by: str | None = None
+    attachments: tuple[Attachment, ...] = ()
 
 
 class AuditRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):

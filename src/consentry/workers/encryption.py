@@ -93,10 +93,10 @@ class ObjectReader:
         chunk = self.read_record(offset, min(remaining_bytes, RESULT_CHUNK_BYTES))
         return bytes(chunk), remaining_bytes <= RESULT_CHUNK_BYTES
 
-    def read_partition_chunk(
-        self, partition: ResultPartition, chunk_index: int
-    ) -> tuple[bytes, bool]:
+    def read_chunk(self, chunk_index: int, partition: ResultPartition | None) -> tuple[bytes, bool]:
         """Chunks start at the partition's offset, so their sizes disclose no other partition's."""
+        if partition is None:
+            return self.read_result_chunk(chunk_index)
         remaining_bytes = partition.byte_count - chunk_index * RESULT_CHUNK_BYTES
         if chunk_index < 0 or remaining_bytes <= 0:
             raise IndexError(chunk_index)

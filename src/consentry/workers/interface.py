@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Mapping, Sequence
+from pathlib import Path
 from typing import Protocol, TypeVar
 
 from msgspec import Struct
@@ -25,6 +26,7 @@ from consentry.model.identity import NodeId
 from consentry.model.part_files import PartFile
 from consentry.model.thresholds import get_thresholds
 from consentry.runtime.priority import Priority
+from consentry.wire.attachments import AttachedFrame
 from consentry.wire.contract import Conditions, Function
 from consentry.wire.retention import ScanKeys
 from consentry.wire.saved_steps import Extent, StepPiece
@@ -175,6 +177,14 @@ class StepTarget(Struct, frozen=True):
     piece_prefix: str  # Of the id of each new piece
 
 
+class AttachedSource(Struct, frozen=True):
+    """The only relation of a job: a frame, whose file is the job's input, or a local result."""
+
+    frame: AttachedFrame | None
+    result: Blob | None = None
+    partition: ResultPartition | None = None
+
+
 class Job(Struct, frozen=True, kw_only=True):
     """One evaluation of `task`."""
 
@@ -186,6 +196,7 @@ class Job(Struct, frozen=True, kw_only=True):
     result_check: CheckResult = CheckResult()
     inputs: tuple[StagedInput, ...]
     saved_steps: dict[str, StepInput] = {}  # By `Relation.name`
+    attached: AttachedSource | None = None
     memory_bytes: int
     requester: str = ""  # "member/user". Requesters share the workers fairly
     run_bytes: int = 0  # If the job is one task of a larger run, it queues by that run's size
@@ -240,6 +251,9 @@ class OutgoingStream(Protocol):
 
         The streams of one run share one evaluation of `scan`.
         """
+
+    async def send_file(self, path: Path, priority: Priority) -> None:
+        """Like `send`, with the bytes of a file as the only input."""
 
     async def send_estimates(self, estimates: Sequence[InputEstimate]) -> None:
         """Like `send`, with one estimate per requested input and no rows."""

@@ -14,8 +14,9 @@ from consentry.model.identity import MemberInfo
 from consentry.wire.contract import Conditions
 from consentry.wire.retention import ScanKeys
 from consentry.wire.storage import ResultPartition
-from consentry.workers.interface import InputEstimate, Partition, Relation
+from consentry.workers.interface import AttachedSource, InputEstimate, Partition, Relation
 
+_RANGE_BYTES = 4 << 20  # A multiple of a segment's alignment, so a file's copy has no padding
 BUCKETED_BYTES_MAX = 128 << 20  # The rows that a worker holds while it divides them into buckets
 
 
@@ -84,6 +85,13 @@ class SegmentFile(Struct, frozen=True):
         return zip(self.segments, offsets, strict=False)
 
 
+def divide_file(file: io.FileIO, byte_count: int, start: int = 0) -> SegmentFile:
+    """Senders and receivers do not parse segments, so these are just ranges of the file."""
+    offsets = range(start, start + byte_count, _RANGE_BYTES)
+    segments = [Segment(1, min(_RANGE_BYTES, offsets.stop - offset)) for offset in offsets]
+    return SegmentFile(file, segments, list(offsets))
+
+
 def group_by_bucket(file: io.FileIO, items: Iterable[BucketSegment]) -> dict[int, SegmentFile]:
     groups: dict[int, list[BucketSegment]] = {}
     for item in items:
@@ -144,6 +152,8 @@ class ComputeRequest(Struct, frozen=True, kw_only=True):
     result_check: CheckResult = CheckResult()
     thread_count_max: int | None = None
     avoids_eager_rewrites: bool = False
+    attached: AttachedSource | None = None
+    attached_file: ObjectFile | None = None  # Of `attached.result`
 
 
 class TaskShare(Struct, frozen=True, array_like=True):

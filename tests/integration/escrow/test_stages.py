@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from consentry.devtools.pooled import find_difference
 from tests.support.alliances import (
     OWNERS,
     TIMEOUT_SECONDS,
@@ -161,3 +162,18 @@ def test_buckets_of_a_dead_node_run_elsewhere(alliance, analyst, pooled):
         alliance.restart_node("bank_04", 1)
 
     assert len(list_buckets(alliance, run, OWNERS[0])) >= 3
+
+
+def test_attachments_join_in_stages(alliance, analyst, pooled):
+    rows_sql = "SELECT transaction_id, account_id, amount FROM alliance.transactions"
+    rows = analyst.submit(create_contract(sql=rows_sql, parameters={}))
+    sql = (
+        "SELECT t.transaction_id, t.booked_at, t.channel, a.amount, b.account_id "
+        "FROM alliance.transactions t JOIN {} a USING (transaction_id) "
+        "JOIN {} b USING (transaction_id) ORDER BY ALL"
+    )
+    contract = create_contract(sql=sql.format("attached.a", "attached.b"), parameters={})
+    run = analyst.submit(contract, attachments={"a": rows, "b": rows.fetch_result()})
+    expected = pooled.run_contract(contract | {"sql": sql.format(*[f"({rows_sql})"] * 2)})
+    assert find_difference(run.fetch_result(), expected) is None
+    assert list_buckets(alliance, run, OWNERS[0])

@@ -118,6 +118,8 @@ def test_every_variable_has_its_documented_value():
         "join_keys": "[]",
         "join_key_receivers": "[]",
         "partition_by": "''",
+        "attached_frames": "{}",
+        "attached_runs": "[]",
         "template_hash": repr(get_template_hash(contract)),
         "function_hash": repr(FUNCTION_HASH),
     }

@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager
 
 from msgspec.structs import replace
 
+from consentry.consent.approval.attached_pins import list_attached_tables
 from consentry.consent.approval.children import Children, covers_window
 from consentry.consent.approval.decisions import (
     Assessment,
@@ -276,15 +277,17 @@ class Approvals:
         return entry
 
     async def _list_tables(self, contract: Contract) -> dict[str, TableInfo]:
-        if self._resources.member not in contract.owners:
-            return {}
-        return await self._resources.tables.list_tables()
+        tables = await list_attached_tables(self._resources, self._contracts, contract)
+        if self._resources.member in contract.owners:
+            tables |= await self._resources.tables.list_tables()
+        return tables
 
     def _create_pin(
         self, contract: Contract, run_id: str, tables: dict[str, TableInfo]
     ) -> SlotRecord:
         check_columns(self._resources.member, contract, tables)
         pinned = [tables[name] for name in contract.get_tables(self._resources.member)]
+        pinned += (table for name, table in tables.items() if name.startswith("attached."))
         return SlotRecord(
             run_id,
             {table.name: table.snapshot_id for table in pinned},

@@ -13,7 +13,7 @@ from consentry.consent.plans import Plans
 from consentry.consent.resources import Resources
 from consentry.contracts.column_types import is_widening, list_read_columns
 from consentry.contracts.table_rules import UNDETERMINED_TYPE
-from consentry.ir.plan import Column, Plan, PlanRequest, TableSchema
+from consentry.ir.plan import ATTACHED_SCHEMA, Column, Plan, PlanRequest, TableSchema
 from consentry.model.encoding import compute_digest
 from consentry.model.errors import InvalidContractError, RefusalReason, RefusedError
 from consentry.model.sql import normalize_tokens, quote_identifier
@@ -145,7 +145,9 @@ async def find_rebound_column(resources: Resources, contract: Contract) -> str |
     if column := await _find_omitted_column(resources, contract, tables):
         return column
     # The hash does not tell which of two possible bindings was reviewed.
-    members = {contract.requester, *contract.recipient_members} - {resources.member}
+    members = {contract.requester, *contract.recipient_members, ATTACHED_SCHEMA} - {
+        resources.member
+    }
     computation = contract.computation
     owners = tuple(sorted(members.intersection(table.owner for table in computation.tables)))
     return await resources.engine.find_variable_binding(computation, owners) if owners else None

@@ -10,6 +10,7 @@ from consentry.consent.contracts import get_contract_key
 from consentry.ir.plan import Parameter
 from consentry.ledger.interface import Record
 from consentry.model.encoding import decode
+from consentry.wire.attachments import Attachment
 from consentry.wire.contract import DeliveryTerms, Parent
 from consentry.wire.records import DecisionRecord, get_sequence_key
 from consentry.wire.signing import Signed
@@ -29,6 +30,7 @@ class _ContractHeader(Struct, frozen=True):
     recipients: tuple[str, ...]
     parameters: tuple[Parameter, ...] = ()
     deliver: DeliveryTerms | None = None
+    attachments: tuple[Attachment, ...] = ()
     parent: Parent | None = None
 
 
@@ -74,4 +76,5 @@ def _describe_contract(header: _ContractHeader, decision_record: Record | None) 
         {parameter.name: parameter.value for parameter in header.parameters},
         approved_by,
         header.deliver.partition_by if header.deliver else None,
+        header.attachments,
     )

@@ -19,8 +19,11 @@ from consentry.wire.signing import Signer
 def create_key_shares(
     signer: Signer, contract: Contract, attempt: Attempt, permit: Permit
 ) -> dict[str, bytes]:
-    """Return, by origin id, the shares that accompany `permit`. A delivery gets none."""
-    if attempt.kind != "execution":
+    """Return, by origin id, the shares that accompany `permit`. A delivery gets none.
+
+    Nor does a contract with an attached run, whose origins need not allow the reuse of their steps.
+    """
+    if attempt.kind != "execution" or contract.attached_runs:
         return {}
     own_ids = [get_origin_id(attempt.contract_id)] if contract.reuse else []
     return {

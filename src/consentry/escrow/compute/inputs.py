@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from consentry.escrow.compute.attachments import add_attachment
 from consentry.escrow.compute.session import Session
 from consentry.escrow.compute.staged import ColumnKeys, create_relation_source
 from consentry.escrow.store.step_format import open_saved_step
@@ -17,6 +18,9 @@ def add_inputs(
     session: Session, request: ComputeRequest, partition: Partition | None, share: TaskShare
 ) -> None:
     """Add the rows of each input that belong to `share` of `partition`."""
+    if request.attached is not None:
+        add_attachment(session, request, *request.relations)
+        return
     row_counts: Counter[str] = Counter()
     for part in request.inputs:
         row_counts[part.fragment_name] += sum(item.row_count for item in part.data.segments)

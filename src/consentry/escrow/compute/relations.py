@@ -7,6 +7,7 @@ the unit of loading is a group of batches, handled in few calls on chunked array
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Executor, Future
+from contextlib import contextmanager
 from typing import TypeVar
 
 import pyarrow
@@ -76,16 +77,21 @@ class BatchSource(ArrowScanSource):
         """Drop the references to the data, which DuckDB may release later."""
         self._loaders.clear()
 
+    @contextmanager
+    def _record_error(self) -> Iterator[None]:
+        try:
+            yield
+        except ConsentryError as error:
+            self.error = error
+            raise
+
     def _iter_batches(
         self, indexes: list[int], schema: pyarrow.Schema
     ) -> Iterator[pyarrow.RecordBatch]:
         def load_group(loader: GroupLoader) -> list[pyarrow.RecordBatch]:
-            try:
+            with self._record_error():
                 table = pyarrow.Table.from_arrays(loader(indexes), schema=schema)
                 return list(table.to_batches(BATCH_ROW_COUNT))
-            except ConsentryError as error:
-                self.error = error
-                raise
 
         if self._executor is None or len(self._loaders) == 1:
             for loader in self._loaders:

@@ -441,13 +441,20 @@ async def _call_untrusted(
 
 
 def _count_input_bytes(job: Job) -> int:
-    return count_input_bytes(job.inputs, job.saved_steps)
+    result = job.attached and job.attached.result
+    return count_input_bytes(job.inputs, job.saved_steps) + (result.byte_count if result else 0)
 
 
 def _open_request(job: Job, inputs: list[InputPart], files: ObjectFiles) -> ComputeRequest:
     copies = {part.fragment_name: part.data.file for part in inputs}
     saved_steps = {name: files.open_step(step, copies) for name, step in job.saved_steps.items()}
-    return replace(_create_request(job, inputs), saved_steps=saved_steps)
+    result = job.attached and job.attached.result
+    return replace(
+        _create_request(job, inputs),
+        saved_steps=saved_steps,
+        attached=job.attached,
+        attached_file=files.open_result(result.blob_id, "r") if result else None,
+    )
 
 
 def _create_request(job: Job, inputs: list[InputPart]) -> ComputeRequest:

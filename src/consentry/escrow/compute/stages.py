@@ -32,7 +32,8 @@ def compute_task(
     request: TaskRequest, target: io.FileIO
 ) -> tuple[list[BucketSegment], list[StepSummaries]]:
     """Write to `target` the output of each of the request's shares, which also save steps."""
-    check_engine_version(request.partition.engine_version)
+    if request.job.attached is None:  # That job hashes nothing
+        check_engine_version(request.partition.engine_version)
     with verify_inputs_afterwards(request.job):
         return _compute_shares(request, target)
 

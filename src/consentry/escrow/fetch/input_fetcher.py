@@ -108,6 +108,11 @@ class InputFetcher:
             for key in sorted(parts)
         ]
 
+    def add_parts(self, fragment_name: str, parts: Sequence[SpooledInput]) -> None:
+        """Stage rows without an owner. No SQL sees that they are numbered with the first one's."""
+        first_parts = next(iter(self._parts.values()))
+        first_parts |= {(fragment_name, 0, index): part for index, part in enumerate(parts)}
+
     async def log_key_checks(self, joins: Sequence[LocalJoin]) -> None:
         if joins:
             prefetch_request_keys(self._resources.transport, self.execution.held, self._parts)

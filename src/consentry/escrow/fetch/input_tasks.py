@@ -5,10 +5,11 @@ from itertools import groupby
 
 import msgspec
 
+from consentry.escrow.fetch.attachments import AttachedInputs
 from consentry.escrow.fetch.input_fetcher import InputFetcher
 from consentry.escrow.fetch.join_keys import KeySet
 from consentry.escrow.task_jobs import create_job
-from consentry.ir.graph import CheckKeys, Compute, Fetch, Iterate, SendKeys, TaskGraph
+from consentry.ir.graph import Attach, CheckKeys, Compute, Fetch, Iterate, SendKeys, TaskGraph
 from consentry.model.errors import RefusedError
 from consentry.model.thresholds import get_thresholds
 from consentry.runtime.tasks import gather_or_cancel
@@ -17,9 +18,12 @@ from consentry.workers.interface import JoinKeys
 
 
 class InputTasks:
-    def __init__(self, graph: TaskGraph, fetcher: InputFetcher, memory_bytes: int) -> None:
+    def __init__(
+        self, graph: TaskGraph, fetcher: InputFetcher, attached: AttachedInputs, memory_bytes: int
+    ) -> None:
         self._graph = graph
         self._fetcher = fetcher
+        self._attached = attached
         self._memory_bytes = memory_bytes
         # Both by the name of the `Fetch` that they narrow
         self._key_sets: dict[str, KeySet] = {}
@@ -31,6 +35,9 @@ class InputTasks:
             fetches = []  # Consecutive ones share one request to each owner.
             for task in group:
                 match task:
+                    case Attach():
+                        parts = await self._attached.stage_fragment(task, self._memory_bytes)
+                        self._fetcher.add_parts(task.name, parts)
                     case Fetch():
                         fetches.append(task)
                     case SendKeys():

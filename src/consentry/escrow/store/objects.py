@@ -31,8 +31,12 @@ def get_result_key(result_id: str) -> str:
     return f"{RESULT_GROUP}/{result_id}"
 
 
+def get_delivered_key(contract_id: str, run_id: str) -> str:
+    return f"delivered/{contract_id}/{run_id}"
+
+
 class Origin(Struct, frozen=True):
-    """A contract whose releases are behind a saved step, directly or transitively."""
+    """A contract whose releases are behind a saved step or an attached run, at any depth."""
 
     contract_id: str
     approvers: tuple[str, ...]

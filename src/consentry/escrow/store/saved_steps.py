@@ -126,7 +126,7 @@ class _Source:
         return True
 
     def admits(self, contract: Contract) -> bool:
-        return all(
+        return not contract.attached_runs and all(
             set(origin.approvers) <= set(contract.approvers) and origin.terms.admits(contract)
             for origin in self.origins
         )

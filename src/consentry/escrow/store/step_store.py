@@ -18,10 +18,9 @@ from consentry.runtime.priority import Priority
 from consentry.wire.saved_steps import DamagedStepError, Extent, StepPiece
 from consentry.workers.config import EngineConfig
 from consentry.workers.interface import OutgoingStream
-from consentry.workers.messages import Segment, SegmentFile
+from consentry.workers.messages import divide_file
 
 _FORMAT_VERSION = 3  # Of the step files, their keys and the ledger record
-_SEGMENT_BYTES = 4 << 20  # A multiple of a segment's alignment, so the copy has no padding
 
 
 class FileStepStore:
@@ -45,7 +44,7 @@ class FileStepStore:
     ) -> None:
         with contextlib.ExitStack() as files:
             groups = [
-                [_divide_file(files.enter_context(open_step_file(self._config, *item)), item[1])]
+                [divide_file(files.enter_context(open_step_file(self._config, *item)), item[1])]
                 for piece in pieces
                 for item in zip(piece.list_step_file_names(), piece.step_file_bytes, strict=True)
             ]
@@ -60,17 +59,10 @@ class FileStepStore:
                     name: stack.enter_context(io.FileIO(get_piece_path(self._config, name)))
                     for name in {extent.piece_id for extent in extents}
                 }
-                group = [_divide_file(files[e.piece_id], e.byte_count, e.offset) for e in extents]
+                group = [divide_file(files[e.piece_id], e.byte_count, e.offset) for e in extents]
                 sizes = {name: file.seek(0, io.SEEK_END) for name, file in files.items()}
             except OSError as error:
                 raise DamagedStepError(f"cannot open a retained input: {error.strerror}") from None
             if any(item.offset + item.byte_count > sizes[item.piece_id] for item in extents):
                 raise DamagedStepError("a retained input is truncated")
             await cast("Stream", stream).send_files([group], priority)
-
-
-def _divide_file(file: io.FileIO, byte_count: int, start: int = 0) -> SegmentFile:
-    """Senders and receivers do not parse segments, so these are just ranges of the ciphertext."""
-    offsets = range(start, start + byte_count, _SEGMENT_BYTES)
-    segments = [Segment(1, min(_SEGMENT_BYTES, offsets.stop - offset)) for offset in offsets]
-    return SegmentFile(file, segments, list(offsets))

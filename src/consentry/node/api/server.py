@@ -31,6 +31,7 @@ ROUTE_MODULES = (
     "policy",
     "hold",
     "tables",
+    "frames",
     "audit",
     "roster",
     "upgrade",

@@ -44,7 +44,7 @@ async def upload_part(call: Call, table: Name | None = None) -> UploadedPart:
     """
     _check_part_size(byte_count := call.request.content_length or PART_BYTES_MAX)
     part = await call.context.tables.upload_part(
-        call.user, _iter_body(call.request), call.outcome, table, byte_count
+        call.user, iter_body(call.request), call.outcome, table, byte_count
     )
     if call.request.transport is None:  # The client has continued at another node.
         await call.context.tables.discard_part(part.part_id)
@@ -121,7 +121,7 @@ async def drop_table(call: Call, name: str, snapshot_id: str) -> None:
     await call.context.services.catalog.announce_change()
 
 
-async def _iter_body(request: web.Request) -> AsyncIterator[bytes]:
+async def iter_body(request: web.Request) -> AsyncIterator[bytes]:
     byte_count = 0
     while not request.content.at_eof():
         try:

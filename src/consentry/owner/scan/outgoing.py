@@ -9,6 +9,7 @@ import socket
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any, TypeVar
 
 from consentry.model.errors import (
@@ -36,7 +37,7 @@ from consentry.workers.channel import Message
 from consentry.workers.config import EngineConfig
 from consentry.workers.handle import Worker
 from consentry.workers.interface import InputEstimate, OutgoingStream, Scan
-from consentry.workers.messages import Segment, SegmentFile
+from consentry.workers.messages import Segment, SegmentFile, divide_file
 from consentry.workers.pools import SharedPool, WorkerFactory
 
 ResultT = TypeVar("ResultT")
@@ -110,6 +111,10 @@ class Stream:
                     await writer.write_file(input_index, data)
 
         await self._run_answer(self._send_rows(write_groups))
+
+    async def send_file(self, path: Path, priority: Priority) -> None:
+        with io.FileIO(path) as file:
+            await self.send_files([[divide_file(file, file.seek(0, io.SEEK_END))]], priority)
 
     async def send_estimates(self, estimates: Sequence[InputEstimate]) -> None:
         await self._run_answer(self._end_stream("streams.sender:send_trailer", estimates, ()))

@@ -6,7 +6,15 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from consentry.ir.plan import JOIN_KEY_COUNT_MAX, Column, ColumnUsage, KeyFlow, Plan, SqlTraits
+from consentry.ir.plan import (
+    ATTACHED_SCHEMA,
+    JOIN_KEY_COUNT_MAX,
+    Column,
+    ColumnUsage,
+    KeyFlow,
+    Plan,
+    SqlTraits,
+)
 from consentry.ir.relations import list_scans
 from consentry.ir.scan_sql import format_distinct_keys
 from consentry.model.errors import InvalidContractError
@@ -54,7 +62,7 @@ def list_routes(
         if is_shared(match.source)
     ]
     routes.sort(key=lambda item: not item.sources[0].fragment.spec.stated_terms)
-    for fragment in plan.fragments:
+    for fragment in (item for item in plan.fragments if item.owner != ATTACHED_SCHEMA):
         for trace in iter_traces(reads, fragment, is_shared):
             names = {reads.fragments[scan].name for scan in list_scans(trace.frontier)}
             routes.append(KeyRoute(trace.target, trace.sources, tuple(sorted(names)), trace))

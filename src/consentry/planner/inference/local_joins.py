@@ -9,7 +9,14 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from consentry.ir.expressions import INTEGER_TYPES
-from consentry.ir.plan import JOIN_KEY_COUNT_MAX, Fragment, KeyCheck, LocalJoin, Plan
+from consentry.ir.plan import (
+    ATTACHED_SCHEMA,
+    JOIN_KEY_COUNT_MAX,
+    Fragment,
+    KeyCheck,
+    LocalJoin,
+    Plan,
+)
 from consentry.ir.scans import KeyRange, KeySet
 from consentry.planner.inference.reads import FragmentReads, Key, Match
 
@@ -43,7 +50,8 @@ def _iter_candidates(reads: FragmentReads) -> Iterator[Match]:
     def get_selectivity(key: Key) -> int:
         return reads.estimate_selectivity(key.fragment)
 
-    matches = reads.list_matches()
+    # The outcome of a check would tell owners something about an attachment's rows.
+    matches = [m for m in reads.list_matches() if m.source.fragment.owner != ATTACHED_SCHEMA]
     for match in sorted(
         matches, key=lambda item: (not item.is_local, -get_selectivity(item.source))
     ):

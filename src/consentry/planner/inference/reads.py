@@ -13,7 +13,7 @@ from consentry.ir.expressions import (
     get_column_indexes,
     is_comparison,
 )
-from consentry.ir.plan import Column, Fragment, Plan
+from consentry.ir.plan import ATTACHED_SCHEMA, Column, Fragment, Plan
 from consentry.ir.relations import Relation, Scan
 from consentry.ir.scans import OUTPUT_RELATION, KeyMatch, ScanExpression
 from consentry.planner.analysis.total_expressions import can_reveal_by_failure
@@ -138,7 +138,8 @@ class FragmentReads:
     def _iter_matches(self, scan: Scan) -> Iterator[Match]:
         for target, (relation, expression), is_local in self.iter_memberships(scan):
             source = self.create_key(relation, expression) if isinstance(relation, Scan) else None
-            if source is not None and source.fragment != target.fragment:
+            is_narrowable = target.fragment.owner != ATTACHED_SCHEMA
+            if is_narrowable and source is not None and source.fragment != target.fragment:
                 owner = source.fragment.owner
                 has_one_owner = owner is not None and owner == target.fragment.owner
                 yield Match(source, target, is_local or has_one_owner)

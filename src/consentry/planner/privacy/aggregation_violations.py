@@ -4,7 +4,7 @@ from consentry.contracts.parameters import get_python_value
 from consentry.dialect.database import SqlError, evaluate_expression
 from consentry.dialect.expression_sql import format_expression
 from consentry.ir.expressions import UnsupportedError
-from consentry.ir.plan import FormRequest
+from consentry.ir.plan import ATTACHED_SCHEMA, FormRequest
 from consentry.ir.predicates import strip_casts
 from consentry.ir.relations import Scan
 from consentry.model.errors import InvalidContractError
@@ -89,7 +89,8 @@ def _check_constants(form: SafeForm, request: FormRequest) -> None:
 
 def _has_interested_rows(scan: Scan, request: FormRequest) -> bool:
     owner = scan.table.owner
-    return bool(request.interested_owners) if owner is None else owner in request.interested_owners
+    interested = request.interested_owners
+    return bool(interested) if owner is None else owner in (ATTACHED_SCHEMA, *interested)
 
 
 def _check_interested_rows(form: SafeForm, request: FormRequest) -> None:

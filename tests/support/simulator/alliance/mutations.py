@@ -79,7 +79,7 @@ MUTATIONS = {
             Edit(f"{_CLOSING}.add_fence_receipt", "not receipt.open_senders", "True")
         ],
         fence_at_one_owner=[
-            Edit(f"{_CLOSING}.set_contract", "in contract.owners if", "in contract.owners[:1] if")
+            Edit(f"{_CLOSING}.set_contract", "in contract.senders if", "in contract.owners[:1] if")
         ],
         permit_closed_by_timeout=[
             Edit(
@@ -178,7 +178,7 @@ MUTATIONS = {
         added_conditions_ignored=[
             Edit(
                 f"{_ISSUING}:decide_permit",
-                "contract.conditions.merge(state.decision.conditions)",
+                "contract.conditions.merge(added)",
                 "contract.conditions",
             )
         ],

@@ -31,7 +31,7 @@ export function encodeQuery(query) {
   return entries.length ? `?${new URLSearchParams(entries)}` : "";
 }
 
-/** Return the successful `Response`, or throw `ApiError`. A `body` that is no string becomes JSON. */
+/** Return the successful `Response`, or throw `ApiError`. A `body` that is no text or file becomes JSON. */
 export async function sendRequest(token, method, path, { query = {}, body, signal } = {}) {
   // A browser sends a request again by itself if its connection closes without a response.
   const headers = method === "GET" ? {} : { "Consentry-Request-Id": createRandomId() };
@@ -40,7 +40,7 @@ export async function sendRequest(token, method, path, { query = {}, body, signa
     method,
     signal,
     headers,
-    body: typeof body === "object" ? JSON.stringify(body) : body,
+    body: typeof body === "object" && !(body instanceof Blob) ? JSON.stringify(body) : body,
   });
   try {
     const response = await fetch(request).catch(throwTransferError);

@@ -1,3 +1,4 @@
+import { openAttachmentDialog } from "../components/attachment.js";
 import { mergeCatalogs, quoteIdentifier } from "../components/catalog.js";
 import {
   encodeDraft,
@@ -177,7 +178,10 @@ export async function renderPage({ signal }) {
     createPageHeader(
       "New analysis",
       "Write a contract. No data moves until every owner has approved it.",
-      button({ onclick: openFileDialog }, "Open file…"),
+      [
+        button({ onclick: openAttachmentDialog }, "Attach…"),
+        button({ onclick: openFileDialog }, "Open file…"),
+      ],
     ),
     div(
       { class: "with-sidebar" },

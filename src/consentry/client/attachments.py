@@ -1,0 +1,64 @@
+"""Uploads a contract's frames, and names them in its draft."""
+
+import io
+from contextlib import closing
+from pathlib import Path
+from secrets import token_hex
+from tempfile import TemporaryDirectory
+
+import aiohttp
+
+from consentry.client.loading.methods import UPLOAD_RATE_MIN_BYTES_PER_SECOND
+from consentry.client.loading.options import ColumnMapping, CsvOptions
+from consentry.client.session import Session
+from consentry.client.worker_threads import run_in_thread
+from consentry.contracts.table_rules import PARQUET_MEDIA_TYPE
+from consentry.model.errors import InvalidRequestError
+from consentry.wire.attachments import FRAME_BYTES_MAX, FRAME_ROW_COUNT_MAX, FrameInfo
+
+
+async def upload_frame(session: Session, source: object, valid_for: str, key: str | None) -> str:
+    """Return the id of a frame with the rows of `source`, which is anything that a load accepts."""
+    data = await run_in_thread(_encode_frame, source)
+    query = {"valid_for": valid_for, "idempotency_key": key or token_hex(16)}
+    info = await session.run(
+        lambda endpoint: endpoint.request(
+            "POST",
+            "/v1/frames",
+            FrameInfo,
+            query=query,
+            content=aiohttp.BytesIOPayload(io.BytesIO(data), content_type=PARQUET_MEDIA_TYPE),
+        ),
+        session.timeout_seconds + len(data) / UPLOAD_RATE_MIN_BYTES_PER_SECOND,
+    )
+    return info.frame_id
+
+
+def _encode_frame(source: object) -> bytes:
+    """Return one Parquet file."""
+    import duckdb
+
+    from consentry.client.loading.parts import iter_parts
+
+    files: list[bytes] = []
+    mapping = ColumnMapping({}, (), {})
+    with closing(iter_parts(source, mapping, CsvOptions(), None, lambda _: None)) as parts:
+        for part in parts:
+            files.append(part.data)
+            if (
+                part.source_row_count > FRAME_ROW_COUNT_MAX
+                or sum(map(len, files)) > FRAME_BYTES_MAX
+            ):
+                raise InvalidRequestError(
+                    f"a frame has at most {FRAME_ROW_COUNT_MAX:,} rows and {FRAME_BYTES_MAX >> 20} "
+                    f"MiB, and this one has {part.source_row_count:,} rows; load it as a table"
+                )
+    if len(files) == 1:
+        return files[0]
+    with TemporaryDirectory(prefix="consentry-frame-") as directory, duckdb.connect() as connection:
+        *paths, output = (Path(directory, f"{index}.parquet") for index in range(len(files) + 1))
+        for path, data in zip(paths, files, strict=True):
+            path.write_bytes(data)
+        relation = connection.read_parquet(list(map(str, paths)), hive_partitioning=False)
+        relation.write_parquet(str(output))
+        return output.read_bytes()

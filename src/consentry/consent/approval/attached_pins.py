@@ -1,0 +1,41 @@
+"""Carries the snapshots behind an attached run into the new run's pin, so a purge ends both."""
+
+from consentry.consent.approval.decisions import get_origin_key
+from consentry.consent.contracts import Contracts
+from consentry.consent.resources import Resources
+from consentry.model.encoding import decode
+from consentry.model.errors import NotFoundError
+from consentry.protocol.attaching import create_attachment_error
+from consentry.wire.contract import Contract
+from consentry.wire.origins import get_origin_id
+from consentry.wire.records import SlotRecord, get_slot_key
+from consentry.wire.storage import TableInfo
+
+
+async def list_attached_tables(
+    resources: Resources, contracts: Contracts, contract: Contract
+) -> dict[str, TableInfo]:
+    """Return this member's snapshots behind the attached runs, as `attached.<name>.<table>`.
+
+    Also record each of those runs that it has approved as an origin.
+    """
+    tables: dict[str, TableInfo] = {}  # By snapshot id, since several paths can lead to one
+    for run in contract.attached_runs:
+        try:
+            origin = (await contracts.get_contract(run.contract_id)).contract
+        except NotFoundError:
+            continue
+        if resources.member not in origin.approvers:
+            continue
+        record = await resources.find_decided_record(get_slot_key(run.contract_id, run.slot))
+        if record is None or (pin := decode(record.value, SlotRecord)).run_id != run.run_id:
+            raise create_attachment_error(resources.member, "it has approved no such run")
+        # Permits name the origin by an opaque id, which this member resolves by that record.
+        key = get_origin_key(get_origin_id(run.contract_id))
+        if resources.ledger.get_local(key) is None:
+            await resources.ledger.append([resources.create_record(key, run.contract_id)])
+        for table, snapshot_id in pin.snapshots.items():
+            name = f"{run.table_name}.{table.removeprefix('attached.')}"
+            info = TableInfo(name, (), snapshot_id, 0, 0, 0.0, "", pin.complete_through.get(table))
+            tables.setdefault(snapshot_id, info)
+    return {info.name: info for info in tables.values()}

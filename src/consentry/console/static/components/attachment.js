@@ -1,0 +1,51 @@
+// Adds a file or an earlier run to the draft's `attachments`.
+
+import { tags } from "../core/dom.js";
+import { reloadRoute } from "../core/router.js";
+import { callApi } from "../core/session.js";
+import { loadDraft, storeDraft } from "./draft.js";
+import { createField, openFormDialog } from "./forms.js";
+
+const { input } = tags;
+
+/** The terms stay text, because parsing them would change the numbers in them. */
+function addEntry(terms, entry) {
+  const match = terms.match(/^attachments:(?: *(\{)|.*\n( +))/m);
+  if (!match) return `${terms.trimEnd()}\nattachments:\n  ${entry}`.trimStart();
+  const end = match.index + match[0].length;
+  return `${terms.slice(0, end)}${entry}${match[1] ? ", " : `\n${match[2]}`}${terms.slice(end)}`;
+}
+
+async function attachSource({ name, file, run_id }, signal) {
+  if (Boolean(file.name) === Boolean(run_id)) throw new Error("Give either a file or a run id.");
+  let source = { run_id: run_id.trim() };
+  if (file.name) {
+    const query = { valid_for: loadDraft().terms.match(/^valid_for: *["']?(\w+)/m)?.[1] };
+    source = { frame_id: (await callApi("POST", "frames", { query, body: file, signal })).frame_id };
+  }
+  const draft = loadDraft();
+  const terms = addEntry(draft.terms, `${name}: ${JSON.stringify(source)}`);
+  storeDraft({ ...draft, terms, isSubmitted: false });
+  reloadRoute();
+}
+
+export function openAttachmentDialog() {
+  openFormDialog({
+    title: "Attach a file or a run",
+    content: [
+      createField(
+        "Name",
+        input({ name: "name", required: true, pattern: "[A-Za-z_]\\w*", placeholder: "suspects" }),
+        "The SQL reads it as attached.suspects.",
+      ),
+      createField(
+        "CSV or Parquet file",
+        input({ type: "file", name: "file", accept: ".csv,.parquet" }),
+        "Up to a million rows. Only your member and the escrow can read them.",
+      ),
+      createField("Or a run id", input({ name: "run_id" }), "Its result stays at its escrow."),
+    ],
+    submitLabel: "Attach",
+    submit: attachSource,
+  });
+}
