@@ -19,6 +19,10 @@ class History:
         self.analyses = {}  # The first submission of each idempotency key
         for event in self.list_successes("submit"):
             self.analyses.setdefault(event["key"], event)
+        # By contract id. The runs of a standing contract all depend on its first approval.
+        self.proposal_times = {
+            event["contract_id"]: event["start"] for event in reversed(self.analyses.values())
+        }
         self.origins = {event["key"]: event["origins"] for event in self.list_successes("status")}
         for fetch in self.calls["fetch"]:
             self.fetches[fetch["key"]].append(fetch)
@@ -59,11 +63,12 @@ def _get_approvers(analysis):
 
 def _is_in_scope(analysis, revocation):
     contract, name = analysis["contract"], revocation["name"]
+    parties = {*_get_approvers(analysis), *contract["escrows"], *contract.get("recipients", ())}
     return revocation["bank"] in _get_approvers(analysis) and {
         "contract_id": name == analysis["contract_id"],
         "purpose": name == contract["purpose"],
         "table": revocation["bank"] in contract["owners"] and f".{name}" in contract["sql"],
-        "counterparty": name in _get_approvers(analysis) or name in contract["escrows"],
+        "counterparty": name in parties,
         "escrow": name in contract["escrows"],
     }.get(revocation["kind"], False)
 
@@ -157,7 +162,8 @@ def _has_cause(history, analysis, refusal):
         return any(
             _is_in_scope(source, event)
             and event["start"] < refusal["end"]
-            and history.get_reinstatement(event)["end"] > source["start"]
+            and history.get_reinstatement(event)["end"]
+            > history.proposal_times[source["contract_id"]]
             for source, event in itertools.product(sources, history.calls["revoke"])
         )
     if refusal["reason"] == "input_unavailable":
@@ -187,7 +193,9 @@ def check_result(history, analysis, pooled):
         candidates = []
         for bank in analysis["contract"]["owners"]:
             changes = _select(history.calls["change"], bank=bank, table=analysis["table"])
-            releases = history.list_records("release", analysis, bank=bank)
+            releases = history.list_records(
+                "release", analysis, bank=bank, run_id=analysis["run_id"]
+            )
             pinned_by = min([fetch["end"], *(record["time"] for record in releases)])
             oldest = max(item["version"] for item in changes if _is_required(item, analysis))
             newest = max(item["version"] for item in changes if item["start"] < pinned_by)
@@ -258,6 +266,7 @@ def count_evidence(history):
         **Counter(f"faults: {event['kind']}" for event in history.calls["fault"]),
         **Counter(f"changes: {event['mode']}" for event in history.calls["change"]),
         "revocations": len(history.list_successes("revoke")),
+        "runs of standing contracts": sum("parent_id" in item for item in delivered),
         "reused steps": sum(map(bool, history.origins.values())),
         "comparisons of snapshots": len(history.list_records("comparison")),
         "key sets": len(history.list_records("join_keys")),

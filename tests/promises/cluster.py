@@ -1,8 +1,9 @@
-"""Starts real nodes, and kills, pauses, erases and partitions them."""
+"""Starts real nodes, and kills, stops, pauses, erases and partitions them."""
 
 import ctypes
 import os
 import shutil
+import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +15,7 @@ from consentry.devtools.alliance import LocalAlliance
 from consentry.devtools.layout import read_cluster_file
 from consentry.devtools.preparation import AllianceOptions, prepare_alliance, replace_lost_directory
 from tests.promises.model import BANKS
+from tests.support.alliances import wait_until
 from tests.support.thresholds import LOW_THRESHOLDS
 
 NODE_COUNT = 3  # Per bank
@@ -31,7 +33,7 @@ class Cluster(LocalAlliance):
     def __init__(self, directory, has_partitions=False):
         """With `has_partitions`, moves the calling thread to a new network namespace."""
         super().__init__(directory)
-        self.fault_kinds = ["kill", "pause"]
+        self.fault_kinds = ["kill", "stop", "pause"]
         if has_partitions:
             if ctypes.CDLL(None).unshare(_CLONE_NEWNET):
                 raise PermissionError("partitions need root, to create a network namespace")
@@ -57,6 +59,10 @@ class Cluster(LocalAlliance):
             rules = "".join(map(self._format_drop_rules, node_ids))
             chain = f"chain output {{\ntype filter hook output priority 0\n{rules}}}"
             _run_nft(f"table inet faults {{\n{chain}\n}}")
+        elif kind == "stop":  # Each node hands its ledger off, if a majority is still running.
+            for node in (self.get_node(*node_id) for node_id in node_ids):
+                os.kill(node.pid, signal.SIGTERM)
+                wait_until(lambda node=node: not node.is_running)
         else:
             for node_id in node_ids:
                 (self.pause_node if kind == "pause" else self.kill_node)(*node_id)

@@ -38,6 +38,8 @@ QUERIES = {
         SELECT payee_id, 1 FROM edges WHERE account_id = $account UNION ALL
         SELECT e.payee_id, r.hop + 1 FROM reached r JOIN edges e USING (account_id) WHERE r.hop < 3)
         FROM reached""",
+    "partitioned": """SELECT 'bank_0' || (payee_id % 4 + 1) AS payee_bank, id, amount
+        FROM alliance.{table} WHERE payee_id IS NOT NULL AND amount >= $amount""",
     "save": _STEP,
     "reuse": _STEP,
     "groups": _GROUPS,
@@ -113,6 +115,8 @@ class PooledModel:
         sql = QUERIES[analysis["query"]].format(table=table, step="step")
         if analysis["query"] == "omitted_groups":
             sql += f" HAVING n >= {GROUP_SIZE}"
+        elif analysis["query"] == "partitioned":
+            sql += f" AND payee_bank = '{analysis['bank']}'"
         key = repr((sql, analysis["values"], contract["owners"], versions))
         if key not in self._outcomes:
             self._create_views(table, dict(zip(contract["owners"], versions, strict=True)))

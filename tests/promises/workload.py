@@ -30,7 +30,7 @@ def create_policy(bank):
     return {
         "trusted_escrows": ["*"],
         "host_for": ["*"],
-        "rules": [rule | {"allow_join_keys": True}],
+        "rules": [rule | {"allow_join_keys": True, "allow_standing": True}],
         "tables": {"balances": {"min_group_size": model.GROUP_SIZE, "subject": "account_id"}},
         "retained_inputs": [term | {"escrows": model.RETAINING_ESCROWS}]
         if bank in model.RETAINING_BANKS
@@ -71,7 +71,7 @@ class Workload:
 
     def run_load(self, seed, duration_seconds, analyst_count, has_faults):
         actors = [(self._run_analysis, 0.1)] * analyst_count
-        actors += [(self._repeat_calls, 0.5), (self._revoke_scope, 4)]
+        actors += [(self._repeat_calls, 0.5), (self._start_child, 1), (self._revoke_scope, 4)]
         actors += [(self._change_payments, 3, bank) for bank in BANKS]
         actors += [(self._review_contracts, 0.7, bank) for bank in BANKS]
         actors += [(self._inject_fault, 4)] * has_faults
@@ -125,6 +125,7 @@ class Workload:
             "save": {"reuse": {"save": [key], "purposes": purposes, "recipients": BANKS}},
             "shared_keys": {"share_join_keys": ["watchlist.account_id"]},
             "trace": {"share_join_keys": [f"{table}.payee_id"]},
+            "partitioned": {"recipients": BANKS, "deliver": {"partition_by": "payee_bank"}},
             "omitted_groups": {"omit_small_groups": True},
         }.get(query, {})
         names = {"bank": bank, "key": key, "query": query, "table": table}
@@ -150,14 +151,30 @@ class Workload:
             contract["max_staleness"] = f"{random.choice([5, 20])}s"
         table, has_literals = random.choice(["payments", "settled"]), random.random() < 0.5
         analysis = self._describe_analysis(bank, query, table, values, contract, has_literals)
+        if "amount" in contract["parameters"] and query != "save" and random.random() < 0.5:
+            contract["run_parameters"] = {"amount": {"min": 0}}
         if self._submit(analysis):
             self._fetch(analysis)
+
+    def _start_child(self, random):
+        """Run a recent standing contract with another value."""
+        recent = self._analyses[-40:]
+        if parents := [item for item in recent if "run_parameters" in item["contract"]]:
+            child = dict(random.choice(parents), key=f"key_{next(self._counter)}")
+            child["parent_id"] = child.pop("run").contract_id
+            child["values"] = child["values"] | {"amount": random.randrange(1000)}
+            if self._submit(child):
+                self._fetch(child)
 
     def _submit(self, analysis):
         fields = {name: value for name, value in analysis.items() if name != "run"}
         with self.record_call("submit", **fields) as event:
             analyst = self._cluster.connect(analysis["bank"])
-            run = analyst.submit(analysis["contract"], analysis["key"])
+            if parent_id := analysis.get("parent_id"):
+                parameters = {"amount": analysis["values"]["amount"]}
+                run = analyst.start_run(parent_id, analysis["key"], parameters=parameters)
+            else:
+                run = analyst.submit(analysis["contract"], analysis["key"])
             event |= {"run_id": run.run_id, "contract_id": run.contract_id}
             if analysis.setdefault("run", run) is run:
                 self._analyses.append(analysis)
