@@ -219,7 +219,6 @@ class Iterate(Struct, frozen=True, tag="iterate"):
         return f"_hops_of{self.fetch.name}"
 
 
-Check = CheckKeys | CheckGroups | CheckResult
 # These exchange data with owners. One node runs them, before the partition count is chosen.
 InputTask = Fetch | Attach | SendKeys | CheckKeys | Iterate
 # These stay within the escrow, on any of its nodes.

@@ -9,7 +9,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from consentry.ir.columns import Column as Column
-from consentry.ir.scans import Distinct, KeyMatch, KeyRange, KeySet, Limit, ScanSpec
+from consentry.ir.scans import Distinct, KeyMatch, KeySet, Limit, ScanSpec
 
 ColumnUse = Literal["join", "filter", "group", "aggregate", "output"]
 
@@ -111,7 +111,7 @@ class Fragment(Struct, frozen=True, omit_defaults=True):
         return replace(self, spec=replace(self.spec, reduction=self.reduction))
 
 
-class Step(Struct, frozen=True):
+class Step(Struct, frozen=True, omit_defaults=True):
     """A CTE that the escrow materializes and saves. Later steps and queries read it by `name`."""
 
     name: str
@@ -120,6 +120,7 @@ class Step(Struct, frozen=True):
     columns: tuple[Column, ...]
     tables: tuple[tuple[str | None, str], ...]  # (owner, table) pairs behind the step
     descriptor: bytes  # Normalized subplan; opaque outside the planner
+    has_exact_top_n: bool = False  # As in `Query`
 
 
 class ReusedStep(Struct, frozen=True):
@@ -133,8 +134,6 @@ class ReusedStep(Struct, frozen=True):
 # DuckDB's first rewrite evaluates a correlated subquery for rows that no outer row selects. The
 # second evaluates an unused aggregate, on the NULLs that replace its unreleased columns.
 EAGER_REWRITES = "deliminator,grouping_sets"
-# Marks SQL that needs `top_n_window_elimination`, and whose values that rewrite cannot change.
-TOP_N_COMMENT = "/* __consentry_top_n */ "
 
 
 class SqlTraits(Struct, frozen=True, omit_defaults=True):
@@ -157,6 +156,8 @@ class Query(Struct, frozen=True, omit_defaults=True):
     has_eager_rewrite: bool = False
     # DuckDB needs distinct counts to order such joins, so the job copies its inputs into tables.
     has_join_cycle: bool = False
+    # `sql` needs `top_n_window_elimination`, and that rewrite cannot change its values.
+    has_exact_top_n: bool = False
     traits: SqlTraits = SqlTraits()
 
 
@@ -193,10 +194,6 @@ class KeyCheck(Struct, frozen=True):
 
     proof: Fragment  # The target's keys
     sql: str  # At the escrow: SELECT over the source and `proof`. A row is a counterexample
-
-    @property
-    def has_ranges(self) -> bool:
-        return isinstance(self.proof.spec.reduction, KeyRange)
 
 
 class LocalJoin(Struct, frozen=True):

@@ -12,7 +12,6 @@ from consentry.model.errors import ConflictError
 
 # A stage's SQL may use this parameter. Each of the stage's tasks binds another integer to it.
 TASK_INDEX_PARAMETER = "_task_index"
-TASK_COUNT_MAX = 1 << 22
 HASH_KEY_COUNT_MAX = 8
 
 

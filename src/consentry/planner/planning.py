@@ -15,7 +15,6 @@ from msgspec import structs
 from consentry.dialect.database import format_identifier
 from consentry.ir.expressions import UnsupportedError
 from consentry.ir.plan import (
-    TOP_N_COMMENT,
     Column,
     GroupGuard,
     Plan,
@@ -234,10 +233,11 @@ class Planner:
                 return replace(relation, inputs=inputs)
             step = draft.steps[relation.label]
             if draft.has_generated_steps:
-                sql = format_relation(inputs[0], [c.name for c in step.columns], format_scan)
+                names = [column.name for column in step.columns]
+                sql, is_exact = format_relation(inputs[0], names, format_scan)
             else:
-                sql = self._format_statement(draft, step_queries, relation.label)
-            steps.append(structs.replace(step, sql=sql))
+                sql, is_exact = self._format_statement(draft, step_queries, relation.label), False
+            steps.append(structs.replace(step, sql=sql, has_exact_top_n=is_exact))
             items = (
                 f"{format_stored_column(column, step.name)} AS {format_identifier(column.name)}"
                 for column in step.columns
@@ -256,14 +256,13 @@ class Planner:
         ) and draft.can_be_generated:  # That test binds every expression, so it comes last.
             root, is_generated = filtered, True
         if is_generated:
-            sql = format_relation(root, [column.name for column in columns], format_scan)
+            sql, is_exact = format_relation(root, [item.name for item in columns], format_scan)
         else:
             sql = self._format_statement(draft, step_queries)
-            if is_top_n_exact(root, len(columns), draft.query.bound.plan):
-                sql = TOP_N_COMMENT + sql
+            is_exact = is_top_n_exact(root, len(columns), draft.query.bound.plan)
         check_sql = None
         if draft.check is not None:
-            check_sql = format_relation(draft.check, CHECK_COLUMN_NAMES, format_scan)
+            check_sql = format_relation(draft.check, CHECK_COLUMN_NAMES, format_scan).sql
         has_eager_rewrite = not draft.is_generated and any(
             isinstance(relation, Domain)
             or (isinstance(relation, Aggregate) and relation.grouping_sets)
@@ -276,6 +275,7 @@ class Planner:
             group_check_sql=check_sql,
             has_eager_rewrite=has_eager_rewrite,
             has_join_cycle=has_join_cycle(draft.root),
+            has_exact_top_n=is_exact,
             traits=draft.find_traits(root if is_generated else None),
         )
 

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Callable, Iterable, Sequence
+from typing import NamedTuple
 
 from consentry.dialect.database import format_identifier
 from consentry.dialect.expression_sql import format_expression
@@ -12,7 +13,7 @@ from consentry.ir.expressions import (
     get_column_indexes,
     is_comparison,
 )
-from consentry.ir.plan import TOP_N_COMMENT, SqlTraits
+from consentry.ir.plan import SqlTraits
 from consentry.ir.predicates import is_within
 from consentry.ir.relations import (
     Aggregate,
@@ -47,14 +48,21 @@ _RECURSION_PREFIX = "_recursion_"
 _RELATION_DEPTH_MAX = 200  # Keeps nested subqueries within the limit of DuckDB's parser
 
 
-def format_relation(root: Relation, names: Sequence[str], format_scan: ScanFormatter) -> str:
+class GeneratedSql(NamedTuple):
+    sql: str
+    has_exact_top_n: bool
+
+
+def format_relation(
+    root: Relation, names: Sequence[str], format_scan: ScanFormatter
+) -> GeneratedSql:
     """Return a query for the first `len(names)` columns of `root`, or raise `UnsupportedError`."""
     signed = add_sign_columns(root, len(names))
     formatter = _Formatter(signed or root, len(names), format_scan)
     items = (f"c{index} AS {format_identifier(name)}" for index, name in enumerate(names))
-    comment = "" if signed is None else TOP_N_COMMENT
-    sql = f"SELECT {comment}{', '.join(items)} FROM {formatter.sources[formatter.root]}"
-    return f"WITH RECURSIVE {', '.join(formatter.ctes)} {sql}" if formatter.ctes else sql
+    sql = f"SELECT {', '.join(items)} FROM {formatter.sources[formatter.root]}"
+    sql = f"WITH RECURSIVE {', '.join(formatter.ctes)} {sql}" if formatter.ctes else sql
+    return GeneratedSql(sql, signed is not None)
 
 
 def find_traits(root: Relation) -> SqlTraits:

@@ -3,7 +3,7 @@
 import json
 import re
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from functools import cache, lru_cache
 from typing import Any, TypeVar
 
@@ -11,7 +11,7 @@ import duckdb
 import pyarrow
 
 from consentry.contracts.parameters import get_python_value
-from consentry.ir.plan import TOP_N_COMMENT, Column, Parameter
+from consentry.ir.plan import Column, Parameter
 from consentry.model.sql import normalize_tokens, quote_identifier
 from consentry.planner.api import SESSION_SQL
 from consentry.workers import spill_file_system
@@ -189,6 +189,10 @@ def disable_optimizers(names: str, enabled_names: Sequence[str] = ()) -> Iterato
         apply_settings(disabled_optimizers=previous)
 
 
+def allow_top_n(has_exact_top_n: bool) -> AbstractContextManager[None]:
+    return disable_optimizers("", ["top_n_window_elimination"] if has_exact_top_n else [])
+
+
 def _has_residual_semi_iejoin(operators: Sequence[Mapping[str, Any]]) -> bool:
     return any(
         join["Join Type"].endswith(kind) and len(join["Conditions"]) > condition_count_max
@@ -224,10 +228,12 @@ def _preserve_nulls(cursor: Cursor, sql: str, values: Mapping[str, Any] | None) 
 def submit_query(
     cursor: Cursor, sql: str, values: Mapping[str, Any] | None, execute: Callable[[], ResultT]
 ) -> ResultT:
-    """Call `execute`, which runs `sql`, and again with fewer rewrites if the plan is invalid."""
+    """Call `execute`, which runs `sql`, and again with fewer rewrites if the plan is invalid.
+
+    The patterns avoid defects of DuckDB in any author's SQL. A needless match costs only time.
+    """
     # A DISTINCT aggregate applies the collation of its argument only in that rewrite.
     enabled_names = [_SLOW_REWRITE] if _COLLATE_PATTERN.search(sql) else []
-    enabled_names += ["top_n_window_elimination"] if TOP_N_COMMENT in sql else []
     has_system_call = "system" in sql.lower() and _SYSTEM_CALL_PATTERN.search(normalize_tokens(sql))
     names = "expression_rewriter,filter_pushdown" if has_system_call else ""
     with disable_optimizers(names, enabled_names):

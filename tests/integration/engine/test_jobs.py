@@ -113,6 +113,21 @@ def test_every_type_survives_a_fragment_and_a_step(run_scenario):
         )
 
 
+@pytest.mark.parametrize("post", [(), ("SELECT true",)])
+def test_nearest_join_fits_in_less_memory_than_its_pairs(run_scenario, post):
+    sql = (
+        "SELECT max(b.text) FROM alliance.t a JOIN alliance.t b "
+        "NEAREST 1 BY DISTANCE abs(a.id - b.id)"
+    )
+
+    @run_scenario(memory_bytes=160 << 20, job_disk_bytes=16 << 20)
+    async def _(escrow, owner):
+        owner.write_part(ROWS_SQL.format(3000))
+        options = {"memory_bytes": 160 << 20, "conditions": Conditions(post=post)}
+        actual = await run_analysis(escrow, [owner], sql, **options)
+        assert actual[0].to_pylist() == ["secret999"]
+
+
 def test_large_input_is_staged_on_disk_and_spills(run_scenario):
     sql = "SELECT sum(n) FROM (SELECT row_number() OVER (ORDER BY text) AS n FROM alliance.t)"
 

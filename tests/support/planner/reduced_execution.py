@@ -10,9 +10,15 @@ from consentry.ir.graph import (
     SendKeys,
 )
 from consentry.ir.scan_sql import format_scan
-from consentry.ir.scans import JOIN_KEYS_RELATION
+from consentry.ir.scans import JOIN_KEYS_RELATION, KeyRange
 from tests.support.planner.execution import fetch_table, format_matched_scan, narrow_fragments
 from tests.support.task_graphs import create_key_plan
+
+
+def _describe_check(check):
+    if check is None:
+        return "unchecked"
+    return "ranges" if isinstance(check.proof.spec.reduction, KeyRange) else "key column"
 
 
 class ReducedRun:
@@ -59,9 +65,7 @@ class ReducedRun:
         ):
             self.outcomes.append("failed check")
             return
-        self.outcomes.append(
-            "unchecked" if not join.check else "ranges" if join.check.has_ranges else "key column"
-        )
+        self.outcomes.append(_describe_check(join.check))
         source, target = map(self.plan.get_fragment, (join.source_fragment, join.target_fragment))
         spec = replace(source.spec, reduction=join.key_set)
         keys_sql = format_scan(spec, f"({self._format_own_table(source)})")

@@ -83,17 +83,26 @@ def compute_result(
         sql, check = query.sql, request.result_check
         names = [column.name for column in query.columns]
         if check.partitioning is not None:
-            session.create_table(WHOLE_RESULT, sql, deduplicate_names(names))
-            session.drop_relations_except(WHOLE_RESULT)
+            _store_query(session, query, WHOLE_RESULT)
             return write_query_partitions(session, query.columns, check, target), steps
         if check.statements:
-            session.create_table("result", sql, deduplicate_names(names))
-            session.drop_relations_except("result")
+            _store_query(session, query, "result")
             (row_count,) = session.fetch_row("SELECT count(*) FROM result")
             check_postconditions(session, check, row_count)
             sql = "FROM result"
-        with session.export_query(sql, query.columns) as (schema, batches):
+        with (
+            database.allow_top_n(query.has_exact_top_n),
+            session.export_query(sql, query.columns) as (schema, batches),
+        ):
             return write_result(rename_fields(schema, names), batches, check, target), steps
+
+
+def _store_query(session: Session, query: Query, table_name: str) -> None:
+    """Leave only the output of `query` in `session`."""
+    names = deduplicate_names([column.name for column in query.columns])
+    with database.allow_top_n(query.has_exact_top_n):
+        session.create_table(table_name, query.sql, names)
+    session.drop_relations_except(table_name)
 
 
 def collect_keys(request: ComputeRequest) -> JoinKeys | None:
@@ -113,6 +122,7 @@ def export_queries(
     with verify_inputs_afterwards(request), open_task(request) as (session, steps):
         for query in request.task.queries:
             with (
+                database.allow_top_n(query.has_exact_top_n),
                 session.export_query(query.sql, query.columns) as (schema, batches),
                 io.BufferedWriter(writers[query.name]) as sink,
                 pyarrow.ipc.new_stream(sink, schema) as writer,
@@ -216,7 +226,8 @@ def _save_step(session: Session, request: ComputeRequest, step: Step) -> list[Ob
     """Write `step` to its step files, and add it to `session`."""
     step_files = request.steps[step.name]
     expected_bytes = _estimate_row_count(request) * _STEP_BYTES_PER_INPUT_ROW
-    reader = session.open_reader(step.sql, step.columns, is_lossless=True)
+    with database.allow_top_n(step.has_exact_top_n):
+        reader = session.open_reader(step.sql, step.columns, is_lossless=True)
     summaries = write_saved_step(reader, step_files, session.executor, expected_bytes)
     session.add_source(step.name, open_saved_step([step_files], session.prefetcher), step.columns)
     return summaries

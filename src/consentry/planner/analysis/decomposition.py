@@ -19,9 +19,6 @@ ROW_COUNT = create_generated("BIGINT", "count(*)")
 DISTINCT_COUNT_TEMPLATE = "count(DISTINCT {})"
 
 _SUMMABLE_INTEGER_TYPES = INTEGER_TYPES[:-2]
-_SELF_MERGING_AGGREGATES = ("min", "max", "any_value", "bool_and", "bool_or", "bit_and", "bit_or")
-# The sum of such decimals, times 10^scale, fits in 38 digits.
-_AVERAGE_WIDTH_MAX, _AVERAGE_SCALE_MAX = 18, 6
 _SUMMABLE_WIDTH_MAX = 28  # 38 digits hold the sum of 10^10 such decimals
 _DECIMAL_PATTERN = re.compile(r"DECIMAL\((\d+),(\d+)\)")
 
@@ -52,19 +49,6 @@ def split_exactly(call: Expression, store: PartialStore) -> Expression:
         return _merge_integer_sums(call, store)
     # Floating-point sums, and the division in an average, would round differently.
     raise UnsupportedError(f"{call.name} is not exactly decomposable")
-
-
-def split_with_rounding(call: Expression, store: PartialStore) -> Expression:
-    """Like `split_exactly`, but the last digit of a DOUBLE may differ, as between thread counts."""
-    _get_arguments(call)
-    if not call.children[CallClause.ARGUMENT_ORDER].children:
-        if call.name in _SELF_MERGING_AGGREGATES or (call.name, call.type) == ("sum", "DOUBLE"):
-            return create_generated(call.type, f"{call.name}({{}})", store(call))
-        if call.name in ("count_if", "countif"):
-            return _merge_integer_sums(call, store)
-        if call.name in ("avg", "mean"):
-            return _split_average(call, store)
-    return split_exactly(call, store)
 
 
 def _get_arguments(call: Expression) -> tuple[Expression, ...]:
@@ -99,24 +83,3 @@ def _merge_decimal_sums(call: Expression, store: PartialStore) -> Expression:
     return create_generated(
         call.type, f"(CAST(sum({{}}) AS DECIMAL(38,0)) * {unit})", store(partial)
     )
-
-
-def _split_average(call: Expression, store: PartialStore) -> Expression:
-    """Divide the unscaled sum once, so that a value such as 0.3 is the nearest DOUBLE."""
-    arguments, _, condition = call.children
-    argument_type, scale = arguments.children[0].type, 0
-    if match := _DECIMAL_PATTERN.fullmatch(argument_type):
-        width, scale = map(int, match.groups())
-        is_supported = width <= _AVERAGE_WIDTH_MAX and scale <= _AVERAGE_SCALE_MAX
-    else:
-        is_supported = argument_type in (*_SUMMABLE_INTEGER_TYPES, "DOUBLE")
-    if not is_supported:
-        raise UnsupportedError(f"the average of {argument_type} is not decomposable")
-    sum_type = "DOUBLE" if argument_type == "DOUBLE" else f"DECIMAL(38,{scale})"
-    suffix = " FILTER ({})" if condition.children else "{}"
-    total = create_generated(
-        sum_type, f"CAST(sum({{}}){suffix} AS {sum_type})", arguments, condition
-    )
-    count = create_generated("BIGINT", f"count({{}}){suffix}", arguments, condition)
-    template = f"(CAST(sum({{}}) * {10**scale} AS DOUBLE) / (sum({{}}) * {10**scale}))"
-    return create_generated(call.type, template, store(total), store(count))

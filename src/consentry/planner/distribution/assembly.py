@@ -1,7 +1,7 @@
 """Writes a placement as stages. Each stage outputs only the columns that its consumers read."""
 
 from collections import defaultdict
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping
 from dataclasses import replace
 
 from msgspec import structs
@@ -54,8 +54,11 @@ def format_key(key: Expression, get_column_sql: Callable[[int], str]) -> str:
     return sql if key.kind == "column" else f"TRY({sql})"
 
 
-def format_statement(relation: Relation, names: Sequence[str]) -> str:
-    return format_relation(unshare_scans(relation), names, lambda scan, indexes: "")
+def create_query(name: str, relation: Relation, columns: tuple[Column, ...]) -> Query:
+    """`relation` reads only named relations, and no table."""
+    names = [column.name for column in columns]
+    sql, is_exact = format_relation(unshare_scans(relation), names, lambda scan, indexes: "")
+    return Query(name, sql, columns, has_exact_top_n=is_exact)
 
 
 class Assembler:
@@ -86,8 +89,9 @@ class Assembler:
     def _format_steps(self, root: Relation) -> tuple[Relation, tuple[Step, ...]]:
         root, extracted = extract_steps(root, self._steps)
         return root, tuple(
-            structs.replace(step, sql=format_statement(rows, [c.name for c in step.columns]))
+            structs.replace(step, sql=query.sql, has_exact_top_n=query.has_exact_top_n)
             for step, rows in extracted
+            for query in [create_query(step.name, rows, step.columns)]
         )
 
     def _get_source_name(self, read: Read) -> str:
@@ -152,11 +156,15 @@ class Assembler:
                 list(expressions) if output.hash_keys.spreads_nulls else (),
             )
         statement, steps = self._format_steps(root)
-        sql, traits = format_statement(statement, list(expressions)), find_traits(root)
+        query = create_query(name, statement, columns)
         stage = Compute(
             name,
             (),
-            (Query(name, sql, columns, has_join_cycle=has_join_cycle(root), traits=traits),),
+            (
+                structs.replace(
+                    query, has_join_cycle=has_join_cycle(root), traits=find_traits(root)
+                ),
+            ),
             self._hashes.get(name),
             all(_is_deterministic(item, demands[item]) for item in list_relations([root])),
             tuple(map(Save, steps)),

@@ -44,7 +44,7 @@ from consentry.ir.stages import (
 from consentry.model.encoding import compute_digest
 from consentry.planner.analysis.determinism import find_positional_reads
 from consentry.planner.analysis.join_cycles import has_join_cycle
-from consentry.planner.distribution.assembly import Assembler, format_key, format_statement
+from consentry.planner.distribution.assembly import Assembler, create_query, format_key
 from consentry.planner.distribution.estimates import RowEstimator, estimate_row_bytes
 from consentry.planner.distribution.expansions import expand_operators
 from consentry.planner.distribution.guarded_queries import project_grouping
@@ -258,12 +258,11 @@ def _format_query(draft: Draft, relations: Iterator[Relation], measures_groups: 
     if measures_groups:
         grouping, _ = project_grouping(draft.root)
         relation = replace_relations(draft.root, {grouping: relation})
-        check_sql = format_statement(next(relations), CHECK_COLUMN_NAMES)
-    return Query(
-        draft.query.name,
-        format_statement(relation, [column.name for column in columns]),
-        columns,
-        check_sql,
+        check = next(relations)
+        check_sql = create_query("", check, tuple(map(Column, CHECK_COLUMN_NAMES, check.types))).sql
+    return structs.replace(
+        create_query(draft.query.name, relation, columns),
+        group_check_sql=check_sql,
         has_join_cycle=has_join_cycle(relation),
         traits=draft.find_traits(relation),
     )

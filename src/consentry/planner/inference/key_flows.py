@@ -151,7 +151,7 @@ def _iter_flows(route: KeyRoute, format_scan: ScanFormatter) -> Iterator[KeyFlow
         keys_sql = format_keys_sql(source.format_on_output(may_fail=True), source.fragment.name)
     else:
         keys_sql = format_keys_sql(
-            "frontier", f"({format_relation(trace.frontier, ['frontier'], format_scan)})"
+            "frontier", f"({format_relation(trace.frontier, ['frontier'], format_scan).sql})"
         )
         start = trace.start and create_owner_expression(target.scan, trace.start)
     for key in route.sources:

@@ -1,7 +1,7 @@
 """Lets DuckDB keep only the best pairs of a NEAREST join, instead of sorting all of them.
 
-Its `top_n_window_elimination` drops the sign of -0.0 and NaN, so workers apply it only to SQL that
-has `TOP_N_COMMENT`. Generated SQL carries each sign through the window in a column of its own.
+Its `top_n_window_elimination` drops the sign of -0.0 and NaN, so workers apply it only under
+`has_exact_top_n`. Generated SQL carries each sign through the window in a column of its own.
 """
 
 from dataclasses import replace
