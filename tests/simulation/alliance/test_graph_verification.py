@@ -43,7 +43,11 @@ DEFECTS = {
         "no flow covers the key check",
     ),
     "row_limit_dropped": (
-        Edit(f"{_PASSES}:create_graph", "conditions.max_result_rows", "None"),
+        Edit(
+            f"{_PASSES}:create_graph",
+            "constraints.result_check",
+            "replace(constraints.result_check, row_count_max=None)",
+        ),
         {"conditions": Conditions(max_result_rows=100)},
         "not checked against every condition",
     ),
