@@ -4,12 +4,11 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 
 from consentry.consent.contracts import SignedContract
-from consentry.consent.resources import Resources
 from consentry.escrow.messages import CancelRun
 from consentry.model.errors import RefusalReason, RefusedError
 from consentry.runtime.cache import LruCache
 from consentry.runtime.interruption import allow_interruption
-from consentry.transport.interface import Peer
+from consentry.transport.interface import Peer, Transport
 
 _CACHE_SIZE = 4096
 
@@ -19,13 +18,13 @@ _RunKey = tuple[str, str, str]  # The requester's member, the run id and the con
 class Cancellations:
     """This only saves work. Whether an attempt may release anything is decided by its permits."""
 
-    def __init__(self, resources: Resources) -> None:
-        self._resources = resources
+    def __init__(self, transport: Transport) -> None:
+        self._transport = transport
         self._cancelled: LruCache[_RunKey, bool] = LruCache(_CACHE_SIZE)
         self._interrupts: dict[_RunKey, list[Callable[[Exception], None]]] = {}
 
     def start(self) -> None:
-        self._resources.transport.register(CancelRun, self._handle_request)
+        self._transport.register(CancelRun, self._handle_request)
 
     @asynccontextmanager
     async def watch_run(self, entry: SignedContract, run_id: str) -> AsyncIterator[None]:

@@ -154,7 +154,14 @@ class Jobs:
         async def fetch_inputs() -> ExecutionLayout:
             nonlocal layout
             await attached.open_sources()
-            await InputTasks(graph, fetcher, attached, admission.job_bytes_min).run_tasks()
+            await InputTasks(
+                graph,
+                resources.transport,
+                self._key_sender,
+                fetcher,
+                attached,
+                admission.job_bytes_min,
+            ).run_tasks()
             sizes = fetcher.sum_fragment_bytes(), fetcher.list_pending()
             layout = await create_layout(resources, execution, graph, *sizes, admission, reuse)
             await fetcher.stage_large_inputs(layout.list_pulled_inputs())
@@ -166,12 +173,7 @@ class Jobs:
             # The audit trail needs the contract behind a release, even if no result follows.
             await history.append_records([self._contracts.create_record(execution.entry)])
         fetcher = InputFetcher(
-            resources,
-            self._key_sender,
-            execution,
-            admission.partition_bytes,
-            reservation,
-            announce_inputs,
+            resources, execution, admission.partition_bytes, reservation, announce_inputs
         )
         try:
             layout = await wait_for_first([fetch_inputs(), sessions.watch_approvers(execution)])

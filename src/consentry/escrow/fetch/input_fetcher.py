@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from functools import partial
 
 from consentry.consent.messages import InputRequest, ReleaseRequest
@@ -10,16 +10,15 @@ from consentry.consent.permits.attempts import MemberUnavailableError
 from consentry.consent.resources import Resources
 from consentry.escrow.admission import Reservation
 from consentry.escrow.attempts import Execution
-from consentry.escrow.fetch.encrypted_requests import encrypt_request, prefetch_request_keys
-from consentry.escrow.fetch.join_keys import KeySender, KeySet
 from consentry.escrow.fetch.part_ranges import (
     OwnerEstimate,
     check_estimates,
     divide_requests,
     get_stream_count_max,
 )
+from consentry.escrow.fetch.requests import Requests
 from consentry.escrow.fetch.stream_hedging import pull_from_replicas, pull_part_ranges
-from consentry.ir.plan import Fragment, LocalJoin
+from consentry.ir.plan import Fragment
 from consentry.model.encoding import encode
 from consentry.model.errors import DiskWriteError, SpoolWriteError, UnavailableError
 from consentry.model.identity import NodeId
@@ -75,7 +74,6 @@ class InputFetcher:
     def __init__(
         self,
         resources: Resources,
-        key_sender: KeySender,
         execution: Execution,
         large_bytes: int,
         reservation: Reservation,
@@ -86,11 +84,9 @@ class InputFetcher:
         self._announce_inputs = announce_inputs
         self.execution = execution
         self._resources = resources
-        self._key_sender = key_sender
         self._large_bytes = large_bytes
         self._permit_set = encode(execution.held.permit_set)
-        self._key_sets: Mapping[str, KeySet] = {}
-        self._follows_key_check = False
+        self._requests = Requests()  # Of the latest round, which also pulls the pending inputs
         self._round_index = 0
         self._estimated_bytes = 0
         self._unannounced_bytes = 0
@@ -113,33 +109,13 @@ class InputFetcher:
         first_parts = next(iter(self._parts.values()))
         first_parts |= {(fragment_name, 0, index): part for index, part in enumerate(parts)}
 
-    async def log_key_checks(self, joins: Sequence[LocalJoin]) -> None:
-        if joins:
-            prefetch_request_keys(self._resources.transport, self.execution.held, self._parts)
-            await self._key_sender.log_checks(self.execution, joins)
-
-    async def stage_small_inputs(
-        self,
-        fragments: Sequence[Fragment],
-        key_sets: Mapping[str, KeySet] = {},
-        matched_names: Collection[str] | None = None,
-    ) -> None:
-        """Stage `fragments` from each owner that has few rows. The others become pending.
-
-        `key_sets` narrow the fragments by whose names they are indexed, and each owner's own keys
-        narrow those of `matched_names`, which is None unless it is the outcome of key checks.
-        """
-        self._key_sets, self._round_index = key_sets, self._round_index + 1
-        self._follows_key_check = matched_names is not None
-
-        def create_request(name: str) -> InputRequest:
-            if (key_set := key_sets.get(name)) is not None:
-                return InputRequest(name, keys=key_set.keys, is_first_hop=key_set.is_first_hop)
-            return InputRequest(name, is_matched=name in (matched_names or ()))
-
+    async def stage_small_inputs(self, fragments: Sequence[Fragment], requests: Requests) -> None:
+        """Stage `fragments` from each owner that has few rows. The others become pending."""
+        self._requests, self._round_index = requests, self._round_index + 1
         await gather_or_cancel(
             self._ask_owner(
-                owner, [create_request(f.name) for f in fragments if f.owner in (None, owner)]
+                owner,
+                [requests.create_request(f.name) for f in fragments if f.owner in (None, owner)],
             )
             for owner in self._parts
         )
@@ -233,20 +209,17 @@ class InputFetcher:
         """Stage `inputs` from any replica, or return the estimates that it sends instead."""
         execution, transport = self.execution, self._resources.transport
         request = ReleaseRequest(self._permit_set, tuple(inputs), unannounced_bytes_max)
-        key_sets = [self._key_sets[item.fragment_name] for item in inputs if item.keys]
+        requests = self._requests
 
         async def pull_from_node(
             request: ReleaseRequest, node: NodeId, stalled: asyncio.Event
         ) -> StagedStream:
-            if self._follows_key_check:
-                payload = await encrypt_request(transport, execution.held, node, request, stalled)
-            else:
-                payload = encode(request)
-            pull = partial(execution.workspace.pull, node, payload, len(inputs), is_large, stalled)
-            if key_sets:
-                stream = await self._key_sender.send_keys(execution, key_sets, node, pull)
-            else:
-                stream = await pull()
+            stream = await requests.send_request(
+                request,
+                node,
+                stalled,
+                lambda data: execution.workspace.pull(node, data, len(inputs), is_large, stalled),
+            )
             if stream.estimates and unannounced_bytes_max is None:
                 raise UnavailableError(f"{node} sent an estimate instead of a part range")
             check_estimates(stream.estimates, self._count_nodes(owner))

@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
-from functools import partial
 
 from consentry.consent.permits.releases import OpenRelease, ReleaseLog
 from consentry.consent.resources import Resources
@@ -34,37 +33,37 @@ class KeySender:
     async def send_keys(
         self,
         execution: Execution,
-        key_sets: Sequence[KeySet],
+        key_set: KeySet,
         node: NodeId,
         pull: Callable[[], Awaitable[StagedStream]],
     ) -> StagedStream:
-        """Log the release of `key_sets` to `node`, then call `pull`, whose request has them."""
+        """Log the release of `key_set` to `node`, then call `pull`, whose request has them."""
         # A cancelled pull returns before its connection is reset, too early to close the release.
-        task = self._resources.tasks.start(self._release_keys(execution, key_sets, node, pull))
+        task = self._resources.tasks.start(self._release_keys(execution, key_set, node, pull))
         return await asyncio.shield(task)
 
     async def _release_keys(
         self,
         execution: Execution,
-        key_sets: Sequence[KeySet],
+        key_set: KeySet,
         node: NodeId,
         pull: Callable[[], Awaitable[StagedStream]],
     ) -> StagedStream:
         held = execution.held
         is_started = is_complete = has_ended = False
 
-        async def stop_stream(key_set: KeySet, is_received: bool) -> ReleaseClosure:
+        async def stop_stream(is_received: bool) -> ReleaseClosure:
             if not has_ended:
                 await held.stop()
             return ReleaseClosure(len(key_set.keys.data) if is_started else 0, is_complete)
 
         entry, plan, releases, guard = execution.entry, execution.plan, [], []
         stream_id = self._resources.environment.create_id()
-        for key_set, flow in ((item, flow) for item in key_sets for flow in item.flows):
+        for flow in key_set.flows:
             content = JoinKeyContent(entry.contract_id, entry.contract, plan, flow)
             guard += await self._releases.check_release(content, node, held.attempt, held.permits)
             record = self._create_record(execution, flow, node, stream_id)
-            releases.append(OpenRelease(record, partial(stop_stream, key_set)))
+            releases.append(OpenRelease(record, stop_stream))
         keys = await self._releases.open_releases(releases, held.permit_set, guard)
         is_started = True
         try:

@@ -263,9 +263,9 @@ MUTATIONS = {
         flow_scenarios.revoke_before_request_arrives,
         key_check_not_encrypted=[
             Edit(
-                "escrow.fetch.input_fetcher:InputFetcher._pull_stream",
-                "self._follows_key_check",
-                "False",
+                "escrow.fetch.requests:CheckedRequests.send_request",
+                "await encrypt_request(self.transport, self.held, node, request, stalled)",
+                "encode(request)",
             )
         ],
         bucket_count_not_encrypted=[
@@ -309,16 +309,16 @@ MUTATIONS = {
             Edit("protocol.constraints:merge_constraints", "permit.has_column_limits", "False")
         ],
         key_check_not_logged=[
-            Edit(f"{_INPUTS}._fetch_rows", "log_key_checks(joins)", "log_key_checks([])")
+            Edit(f"{_INPUTS}._fetch_rows", "_log_checks(fragments)", "_log_checks([])")
         ],
     ),
     **group_mutations(
         flow_scenarios.share_keys,
         keys_sent_without_log=[
             Edit(
-                "escrow.fetch.input_fetcher:InputFetcher._pull_stream",
-                "if key_sets:",
-                "if False:",
+                "escrow.fetch.requests:KeyedRequests.send_request",
+                "self.key_sender.send_keys(self.execution, self.key_set, node, send)",
+                "send()",
             )
         ],
         keys_of_one_owner_only=[
