@@ -48,7 +48,9 @@ from consentry.wire.storage import Blob
 
 # A running node stores the record of a blob before it has copied the file from a peer.
 _BLOB_TIMEOUT_SECONDS = 10.0
-_BLOB_POLL_SECONDS = 0.2
+_POLL_SECONDS = 0.5
+# It also receives the records of a table change in any order.
+_LEDGER_COPY_COUNT_MAX = 20
 
 
 def copy_node_directory(source: Path, destination: Path) -> list[str]:
@@ -65,7 +67,7 @@ def copy_node_directory(source: Path, destination: Path) -> list[str]:
         raise InvalidRequestError(f"{destination} is inside {source}")
     create_empty_directory(destination)
     try:
-        is_running = _copy_files(source, destination)
+        is_running = _copy_files(source, destination, len(config.api_urls))
         destination.chmod(0o700)
         sync_tree(destination)  # Linux reports a failed write to one sync only.
         missing_paths = _mark_and_verify_copy(destination, config, is_running)
@@ -79,7 +81,7 @@ def copy_node_directory(source: Path, destination: Path) -> list[str]:
     return sorted(missing_paths)
 
 
-def _copy_files(source: Path, destination: Path) -> bool:
+def _copy_files(source: Path, destination: Path, node_count: int) -> bool:
     """Return whether the node in `source` is running."""
     excluded = [ABANDONED_DIRECTORY_NAME, CONFIG_FILE_NAME, ENGINE_DIRECTORY_NAME, LOCK_FILE_NAME]
     excluded.append(f"*{INDEX_DIRECTORY_SUFFIX}")  # Key indexes, which a node builds again
@@ -98,10 +100,26 @@ def _copy_files(source: Path, destination: Path) -> bool:
             # The first pass has the files that the node deletes meanwhile, the second the new ones.
             excluded += [f"{LEDGER_FILE_NAME}*", "*.tmp"]
             copy_tree()
-            copy_running_database(source / LEDGER_FILE_NAME, destination / LEDGER_FILE_NAME)
-            copy_tree()
+            for _ in range(_LEDGER_COPY_COUNT_MAX):
+                for path in destination.glob(f"{LEDGER_FILE_NAME}*"):
+                    path.unlink()
+                copy_running_database(source / LEDGER_FILE_NAME, destination / LEDGER_FILE_NAME)
+                copy_tree()
+                if not asyncio.run(_lacks_table_records(destination, node_count)):
+                    break
+                time.sleep(_POLL_SECONDS)
             return True
         copy_tree()
+    return False
+
+
+async def _lacks_table_records(directory: Path, node_count: int) -> bool:
+    with suppress(UnavailableError):  # The verification reports a corrupt ledger.
+        store = Store(open_database(directory / LEDGER_FILE_NAME, node_count))
+        try:
+            return bool(_list_current_parts(store)[1])
+        finally:
+            await store.commits.close()
     return False
 
 
@@ -152,7 +170,7 @@ async def _list_missing_files(
             name = f"{BLOB_DIRECTORY_NAME}/{blob.blob_id}"
             path = directory / name
             while not path.exists() and time.monotonic() < deadline:
-                await asyncio.sleep(_BLOB_POLL_SECONDS)
+                await asyncio.sleep(_POLL_SECONDS)
                 _copy_file(config.directory / name, path)
             if not path.exists() or compute_checksums(path)[0] != blob.checksum:
                 paths.add(name)

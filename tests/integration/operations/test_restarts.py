@@ -4,6 +4,7 @@ import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import pyarrow
 import pytest
 
 from consentry.model.errors import RefusedError
@@ -62,14 +63,22 @@ def test_backup_of_a_busy_node_restores(tmp_path, node_count):
                 while not is_finished.is_set():
                     assert fetch_total(analyst.submit(create_contract([bank], bank))) == 3
 
-        load = executor.submit(run_analyses)
+        def append_rows():
+            with bank.connect("admin") as admin:
+                while not is_finished.wait(0.1):
+                    admin.load_table("events", pyarrow.table({"amount": [1]}), mode="append")
+
+        with bank.connect("admin") as admin:
+            admin.load_table("events", pyarrow.table({"amount": [1]}))
+        loads = [executor.submit(run_analyses), executor.submit(append_rows)]
         try:
-            for number in range(3):
+            for number in reversed(range(6)):
                 backup = tmp_path / f"backup_{number}"
-                run_command("node", "backup", bank.node_directories[0], backup)
+                run_command("node", "backup", bank.node_directories[number % node_count], backup)
         finally:
             is_finished.set()
-        load.result()
+        for load in loads:
+            load.result()
 
         bank.kill_node(0)
         shutil.rmtree(bank.node_directories[0])
