@@ -24,6 +24,7 @@ from consentry.ledger.storage.locators import compute_locator
 from consentry.model.encoding import decode, encode
 from consentry.model.identity import Roster
 from consentry.node.config import LEDGER_FILE_NAME, load_secrets
+from consentry.node.roster_store import read_bootstrap_roster
 from consentry.wire.consent import Attempt, Permit
 from consentry.wire.contract import Contract
 from consentry.wire.records import PermitRecord, PermitSet, ReleaseRecord, get_audit_index_fields
@@ -134,7 +135,8 @@ def _write_replica(
     now: float,
 ) -> tuple[str, int]:
     """Return the replica's boot id and last sequence number."""
-    signers = {member: Signer(member, key, Roster([])) for member, key in keys.items()}
+    roster = Roster(read_bootstrap_roster(Path(node.data_directory)))
+    signers = {member: Signer(member, key, roster) for member, key in keys.items()}
     with closing(_connect(node)) as connection, connection:
         connection.executescript("PRAGMA synchronous = OFF; PRAGMA cache_size = -1000000;")
         count = history.contract_count if node.member == history.member else history.unexpired_count

@@ -51,6 +51,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Renew the certificate of {{ $labels.instance }}, which expires within 30 days."
+      - alert: ConsentryKeysOld
+        expr: time() - min(consentry_key_creation_timestamp_seconds) > 366 * 86400
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Run `consentry member rotate-keys`: a key is over a year old, or shared by all nodes."
+      - alert: ConsentryKeysUnconfirmed
+        expr: min(consentry_unconfirmed_members) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "A member may still accept ended keys. `consentry health` names it."
       - alert: ConsentryMixedReleases
         expr: count(count by (release) (consentry_build_info)) > 1
         for: 1d

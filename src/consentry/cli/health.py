@@ -30,6 +30,7 @@ def health(probe_peers: bool) -> None:
         "Release",
         "Disk free",
         "Certificate expires",
+        "Key created",
         "Suspects",
         "Note",
     )
@@ -47,6 +48,7 @@ def _create_row(node: "NodeHealth") -> tuple[str, ...]:
         node.release or "",
         format_bytes(node.disk_free_bytes),
         format_time(node.certificate_expires_at),
+        format_time(node.key_created_at),
         ", ".join(suspects),
         node.message,
     )

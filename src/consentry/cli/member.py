@@ -1,11 +1,11 @@
-"""`consentry member`: offline commands that use the member's certificate authority."""
+"""`consentry member`: the commands that use the member's certificate authority."""
 
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 import click
 
-from consentry.cli.common import Group, print_fields, print_line, print_result
+from consentry.cli.common import Group, print_fields, print_line, print_result, timeout_option
 
 if TYPE_CHECKING:
     from consentry.node.provisioning import Endpoint
@@ -13,6 +13,7 @@ if TYPE_CHECKING:
 DEFAULT_PORT = 7400
 
 _directory_argument = click.argument("directory", type=click.Path(file_okay=False, path_type=Path))
+_yes_option = click.option("--yes", is_flag=True, help="Confirm without a prompt.")
 _listen_host_option = click.option(
     "--listen-host",
     metavar="HOST",
@@ -22,7 +23,7 @@ _listen_host_option = click.option(
 
 @click.group(cls=Group)
 def member() -> None:
-    """Create and maintain a member. These commands need no running node."""
+    """Create and maintain a member. Only a change of its keys needs running nodes."""
 
 
 @member.command()
@@ -86,6 +87,7 @@ def show(member_file: Path) -> None:
     _print_summary(
         {
             "member": info.name,
+            "version": info.version,
             "peer_addresses": [node.peer_address for node in info.nodes],
             "data_addresses": [node.data_address for node in info.nodes],
             "fingerprint": compute_member_fingerprint(info),
@@ -103,6 +105,37 @@ def renew(directory: Path) -> None:
         {"certificates": MemberDirectory(directory).renew_certificates()},
         "Move each file into its node's directory, then send the node SIGHUP.",
     )
+
+
+@member.command("rotate-keys")
+@_directory_argument
+@timeout_option(30.0)
+@_yes_option
+def rotate_keys(directory: Path, timeout_seconds: float, yes: bool) -> None:
+    """Replace the keys and certificates of all nodes of the member in DIRECTORY, which must run.
+
+    The default profile is DIRECTORY/admin.toml. After an interruption, repeat the command.
+    """
+    from consentry.cli.keys import rotate_member_keys
+
+    rotate_member_keys(directory, (), timeout_seconds, yes)
+
+
+@member.command("revoke-node")
+@_directory_argument
+@click.argument("indexes", metavar="INDEX...", type=int, nargs=-1, required=True)
+@timeout_option(30.0)
+@_yes_option
+def revoke_node(
+    directory: Path, indexes: tuple[int, ...], timeout_seconds: float, yes: bool
+) -> None:
+    """Make every member refuse the stolen nodes INDEX, and replace the keys of the other nodes.
+
+    The default profile is DIRECTORY/admin.toml. Repeat the command until it exits with 0.
+    """
+    from consentry.cli.keys import rotate_member_keys
+
+    rotate_member_keys(directory, indexes, timeout_seconds, yes)
 
 
 @member.command("replace-node")
@@ -147,8 +180,7 @@ def replace_node(
     if endpoint is not None:
         next_step += (
             " The member's other nodes then find it, even while they recover. Once it is ready, "
-            "run `consentry roster add` with the member file here and at every other member, and "
-            "update the URL in users' profiles."
+            "it announces its address to every member. Update the URL in users' profiles."
         )
     _print_summary(
         {

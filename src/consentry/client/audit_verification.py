@@ -12,7 +12,8 @@ from msgspec import Raw, Struct
 
 from consentry.model.encoding import decode
 from consentry.model.errors import ConsentryError, PermissionDeniedError
-from consentry.model.identity import MemberInfo, Roster
+from consentry.model.identity import KeyState, MemberInfo, Roster
+from consentry.model.membership import verify_member_document
 from consentry.wire.audit_export import (
     EXPORT_FORMAT_VERSION,
     EvidenceLine,
@@ -34,14 +35,21 @@ from consentry.wire.records import (
     ReleaseRecord,
     get_sequence_key,
 )
-from consentry.wire.signing import DocumentT, Signed, verify_signature
+from consentry.wire.signing import (
+    ALL_KEYS,
+    UNREVOKED_KEYS,
+    DocumentT,
+    Signed,
+    UnusableKeyError,
+    verify_signature,
+)
 
 ValueT = TypeVar("ValueT", bound=Struct)
 # With the names of those who approved for the exporter, and the snapshots that it permitted
 _VerifiedAttempt = tuple[Attempt, Contract, tuple[str, ...], dict[str, str]]
 
-# By member: one roster for each of its files. A member that was created anew has several.
-_Signers = dict[str, list[Roster]]
+# By name and member id: the latest document. A member that was created anew has several ids.
+_Signers = dict[str, dict[bytes, Roster]]
 
 CLOCK_SKEW_SECONDS_MAX = 3600.0  # Between the nodes of the exporter
 LINE_BYTES_MAX = 64 * 1024 * 1024
@@ -91,9 +99,9 @@ def verify_export(
     `file` is read twice, so that `on_release` sees nothing from an export whose chain or seal is
     invalid.
     """
-    signers: _Signers = defaultdict(list)
-    for member in members:
-        signers[member.name].append(Roster([member]))
+    signers: _Signers = defaultdict(dict)
+    for member in sorted(members, key=lambda item: item.version):
+        signers[member.name][member.verify_key] = Roster([member])
     header, last_hash, revocation_times = _verify_integrity(file, signers)
     verifier = _ReleaseVerifier(header.member, signers, revocation_times)
     record_count = release_count = problem_count = 0
@@ -181,6 +189,7 @@ def _verify_integrity(
         )
     if header.member not in signers:
         raise InvalidExportError(f"the member file of the exporter, {header.member}, is required")
+    _adopt_documents(header.documents, signers)
     revocation_times: dict[str, float] = {}
     for line in lines:
         if isinstance(line, SealLine):
@@ -192,7 +201,7 @@ def _verify_integrity(
     if next(lines, None) is not None:
         raise InvalidExportError("lines were added after the seal")
     try:
-        seal = _verify_document(line.seal, ExportSeal, signers)
+        seal = _verify_document(line.seal, ExportSeal, signers, UNREVOKED_KEYS)
     except PermissionDeniedError as error:
         raise InvalidExportError(f"the seal does not match the member file: {error}") from None
     if line.seal.member != header.member or seal.last_hash != line.previous_hash:
@@ -200,14 +209,30 @@ def _verify_integrity(
     return header, seal.last_hash, revocation_times
 
 
+def _adopt_documents(documents: Iterable[MemberInfo], signers: _Signers) -> None:
+    """Replace each member file by a later document that its root has signed."""
+    for document in documents:
+        roster = signers.get(document.name, {}).get(document.verify_key)
+        if roster and (trusted := roster.get_member(document.name)).version < document.version:
+            with suppress(PermissionDeniedError):
+                verify_member_document(document, trusted)
+                roster.replace_members([document])
+
+
 def _verify_document(
-    signed: Signed, document_type: type[DocumentT], signers: _Signers
+    signed: Signed,
+    document_type: type[DocumentT],
+    signers: _Signers,
+    key_states: tuple[KeyState, ...] = ALL_KEYS,
 ) -> DocumentT:
-    *other_rosters, roster = signers.get(signed.member) or [Roster([])]
-    for other_roster in other_rosters:
-        with suppress(PermissionDeniedError):
-            return verify_signature(signed, document_type, other_roster)
-    return verify_signature(signed, document_type, roster)
+    """By default any key counts, because the exporter accepted the document while it was active."""
+    cause: object = "it has no member file"
+    for roster in signers.get(signed.member, {}).values():
+        try:
+            return verify_signature(signed, document_type, roster, key_states)
+        except (PermissionDeniedError, UnusableKeyError) as error:
+            cause = error
+    raise PermissionDeniedError(f"cannot verify a signature of {signed.member}: {cause}")
 
 
 def _keeps_filter(row_filter: str | None, approved_filter: str | None) -> bool:

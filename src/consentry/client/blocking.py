@@ -162,6 +162,9 @@ class Client(BlockingWrapper):
     get_roster = wrap_coroutine(AsyncClient.get_roster)
     add_members = wrap_coroutine(AsyncClient.add_members)
     remove_member = wrap_coroutine(AsyncClient.remove_member)
+    get_key_status = wrap_coroutine(AsyncClient.get_key_status)
+    publish_member_document = wrap_coroutine(AsyncClient.publish_member_document)
+    install_node_credentials = wrap_coroutine(AsyncClient.install_node_credentials)
     end_recovery_wait = wrap_coroutine(AsyncClient.end_recovery_wait)
     declare_nodes_lost = wrap_coroutine(AsyncClient.declare_nodes_lost)
 

@@ -1,16 +1,19 @@
-"""What operators do: change the roster and end a recovery wait."""
+"""What operators do: change the roster and the keys, and end a recovery wait."""
 
 import asyncio
 from collections.abc import Iterable
 
 from consentry.client.session import ClientBase
 from consentry.model.errors import ConflictError, UnavailableError
+from consentry.model.identity import MemberInfo
 from consentry.model.membership import (
+    KeyStatus,
     LostNodes,
     RecoveryOverride,
     RosterChange,
     RosterEntry,
     RosterView,
+    SealedCredentials,
 )
 
 _PROBE_TIMEOUT_SECONDS = 4.0
@@ -28,6 +31,23 @@ class MembershipMethods(ClientBase):
     async def remove_member(self, name: str) -> RosterView:
         roster = await self.get_roster()
         return await self._change_roster(RosterChange(roster.version, remove=(name,)))
+
+    async def get_key_status(self) -> KeyStatus:
+        """Return the member's document, and the members that have yet to confirm it."""
+        return await self._session.request("GET", "/v1/keys", KeyStatus)
+
+    async def publish_member_document(
+        self, document: MemberInfo, wait_seconds: float = 0.0
+    ) -> KeyStatus:
+        """Record and announce a later `document` that the member's root has signed."""
+        query = {"wait_seconds": wait_seconds}
+        return await self._session.request(
+            "POST", "/v1/keys", KeyStatus, query=query, body=document
+        )
+
+    async def install_node_credentials(self, credentials: SealedCredentials) -> None:
+        """Replace the keys of one node, whose URL must be the only one in the profile."""
+        await self._session.request("PUT", "/v1/keys/node", type(None), body=credentials)
 
     async def end_recovery_wait(self, reason: str) -> None:
         """Let the reachable nodes recover without the others. This starts a hold."""

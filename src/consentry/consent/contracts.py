@@ -23,7 +23,7 @@ from consentry.transport.dispatch import DECODE_ERRORS
 from consentry.wire.contract import Contract
 from consentry.wire.records import CONTRACT_TOPIC
 from consentry.wire.runs import RunRecord, get_run_key
-from consentry.wire.signing import Signed
+from consentry.wire.signing import ALL_KEYS, Signed
 
 CONTRACT_BYTES_MAX = 2 * 1024 * 1024
 _CACHE_SIZE = 512
@@ -86,7 +86,8 @@ class Contracts:
             )
         check_members(self._resources.member, self._resources.environment.roster, [sender])
         self._check_version(signed)
-        contract = self._resources.signer.verify(signed, Contract)
+        # A contract outlasts keys. Each run also needs a connection or a permit of the requester.
+        contract = self._resources.signer.verify(signed, Contract, ALL_KEYS)
         if not sender == signed.member == contract.requester:
             raise PermissionDeniedError(
                 f"a contract of {contract.requester} was signed by {signed.member} "

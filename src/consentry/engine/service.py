@@ -264,7 +264,12 @@ class WorkerEngine:
     def _apply_roster(self) -> None:
         previous, self._members = self._members, tuple(self._environment.roster)
         self.reload_certificate()
-        changed_members = {member.name for member in set(previous) - set(self._members)}
+        current = {(member.name, member.nodes): member for member in self._members}
+        changed_members = {
+            old.name
+            for old in previous
+            if not ((new := current.get((old.name, old.nodes))) and new.keeps_connections_of(old))
+        }
         if changed_members:
             self._server.disconnect_members(changed_members)
             self._client.disconnect_members(changed_members)

@@ -1,16 +1,19 @@
 """Member files, and the roster as the HTTP API presents it."""
 
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
 
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
-from consentry.model.encoding import compute_digest
-from consentry.model.errors import InvalidRequestError
+from consentry.model.encoding import compute_digest, encode
+from consentry.model.errors import InvalidRequestError, PermissionDeniedError
 from consentry.model.files import read_versioned_file, write_versioned_file
 from consentry.model.identity import MemberInfo
 
-MEMBER_FILE_BYTES_MAX = 16 * 1024
+MEMBER_FILE_BYTES_MAX = 64 * 1024
+KEY_COUNT_MAX = 200  # In one member's document
 
 
 class RosterEntry(Struct, frozen=True):
@@ -69,8 +72,39 @@ class LostNodes(Struct, frozen=True, forbid_unknown_fields=True):
     reason: Annotated[str, Meta(min_length=1, max_length=1000)]
 
 
+class KeyStatus(Struct, frozen=True):
+    document: MemberInfo
+    unconfirmed_members: tuple[str, ...]  # They may still accept keys that `document` has ended
+
+
+class SealedCredentials(Struct, frozen=True, forbid_unknown_fields=True):
+    """A node's new keys, encrypted for each of the keys that it may have now."""
+
+    ciphertexts: Annotated[tuple[bytes, ...], Meta(max_length=KEY_COUNT_MAX)]
+
+
+def encode_for_signature(document: MemberInfo) -> bytes:
+    return b"consentry/1/MemberInfo/" + encode(replace(document, signature=b""))
+
+
+def verify_member_document(document: MemberInfo, trusted: MemberInfo) -> None:
+    """Raise `PermissionDeniedError` unless `document` is of the member `trusted`, by its root."""
+    from cryptography import x509  # Several megabytes, which most clients do not need
+    from cryptography.exceptions import InvalidSignature
+    from cryptography.hazmat.primitives import hashes
+    from cryptography.hazmat.primitives.asymmetric import ec
+
+    identities = {(item.name, item.ca_certificate, item.verify_key) for item in (document, trusted)}
+    root = x509.load_pem_x509_certificate(trusted.ca_certificate.encode()).public_key()
+    with suppress(InvalidSignature):
+        if len(identities) == 1 and isinstance(root, ec.EllipticCurvePublicKey):
+            message = encode_for_signature(document)
+            return root.verify(document.signature, message, ec.ECDSA(hashes.SHA256()))
+    raise PermissionDeniedError(f"the root of {trusted.name} has not signed this document")
+
+
 def compute_member_fingerprint(member: MemberInfo) -> str:
-    """Return a SHA-256 that covers the name, authority, signing key and addresses of `member`."""
+    """Return a SHA-256 that covers the whole document `member`."""
     return compute_digest(member)
 
 

@@ -16,7 +16,12 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from msgspec import Struct
 
 from consentry.model.errors import InvalidRequestError
-from consentry.transport.tls import NODE_URI_PREFIX, create_authority_name, create_certificate_name
+from consentry.transport.tls import (
+    NODE_URI_PREFIX,
+    VERSION_URI_PREFIX,
+    create_authority_name,
+    create_certificate_name,
+)
 
 AUTHORITY_VALIDITY = timedelta(days=20 * 365)
 NODE_VALIDITY = timedelta(days=397)
@@ -40,7 +45,11 @@ def create_authority(member: str) -> KeyPair:
 
 
 def issue_node_certificate(
-    authority: KeyPair, index: int, hosts: Iterable[str], validity: timedelta = NODE_VALIDITY
+    authority: KeyPair,
+    index: int,
+    hosts: Iterable[str],
+    validity: timedelta = NODE_VALIDITY,
+    key_version: int = 1,
 ) -> KeyPair:
     """Return a new key and a certificate that identifies node `index` to peers and to clients."""
     issuer, issuer_key = _load_authority(authority)
@@ -49,6 +58,7 @@ def issue_node_certificate(
     subject = create_certificate_name(member, f"Consentry node {index}")
     names = [
         x509.UniformResourceIdentifier(f"{NODE_URI_PREFIX}{index}"),
+        x509.UniformResourceIdentifier(f"{VERSION_URI_PREFIX}{key_version}"),
         *map(_create_host_name, hosts),
     ]
     usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
@@ -60,6 +70,10 @@ def issue_node_certificate(
         .add_extension(key_identifier, critical=False)
     )
     return _sign_certificate(builder, key, issuer_key)
+
+
+def sign_with_authority(authority: KeyPair, message: bytes) -> bytes:
+    return _load_authority(authority)[1].sign(message, ec.ECDSA(hashes.SHA256()))
 
 
 def check_authority(certificate_pem: str) -> None:

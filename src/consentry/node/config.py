@@ -77,10 +77,11 @@ class ListenAddresses(Struct, frozen=True):
 
 
 class MemberSecrets(Struct, frozen=True):
-    """The keys that all nodes of a member share."""
+    """The keys of a node. All nodes of a member share `storage_key` and `data_key`."""
 
     signing_key: bytes
     storage_key: bytes
+    data_key: bytes = b""  # Empty while all nodes share `signing_key`, which then serves for it
 
     def __repr__(self) -> str:
         return "MemberSecrets(...)"
@@ -166,15 +167,15 @@ def load_secrets(directory: Path) -> MemberSecrets:
     if content.checksum not in (None, _compute_secrets_checksum(content)):
         raise InvalidRequestError(
             f"invalid {path}: the keys do not match their checksum; "
-            "copy the file from another node of the member, or from a backup"
+            "copy the file from a backup, or from the output of `consentry member replace-node`"
         )
-    return MemberSecrets(content.signing_key, content.storage_key)
+    return MemberSecrets(content.signing_key, content.storage_key, content.data_key)
 
 
 def write_secrets(directory: Path, keys: MemberSecrets) -> None:
-    content = _SecretsFile(keys.signing_key, keys.storage_key, _compute_secrets_checksum(keys))
+    content = _SecretsFile(**msgspec.structs.asdict(keys), checksum=_compute_secrets_checksum(keys))
     write_versioned_file(directory / SECRETS_FILE_NAME, content)
 
 
 def _compute_secrets_checksum(keys: MemberSecrets) -> str:
-    return hashlib.sha256(keys.signing_key + keys.storage_key).hexdigest()[:16]
+    return hashlib.sha256(keys.signing_key + keys.storage_key + keys.data_key).hexdigest()[:16]

@@ -1,11 +1,13 @@
 """The components of a running node, as its HTTP handlers see them."""
 
-from dataclasses import dataclass
+from collections.abc import Callable
+from dataclasses import dataclass, field
 
 from consentry.engine.service import WorkerEngine
 from consentry.ledger.replicated import ReplicatedLedger
 from consentry.membership.upgrades import Upgrades
 from consentry.node.config import NodeConfig
+from consentry.node.member_documents import MemberDocuments
 from consentry.node.roster_store import RosterStore
 from consentry.node.services import Services
 from consentry.runtime.environment import Environment
@@ -27,4 +29,7 @@ class NodeContext:
     tables: TableStore
     services: Services
     roster_store: RosterStore
+    documents: MemberDocuments
     upgrades: Upgrades
+    # Each is called after the node has replaced its certificate file.
+    certificate_listeners: list[Callable[[], None]] = field(default_factory=list)

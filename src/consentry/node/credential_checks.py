@@ -13,6 +13,7 @@ from nacl.signing import SigningKey
 
 from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.model.identity import MemberInfo, Roster
+from consentry.model.membership import verify_member_document
 from consentry.model.tls import create_tls_context
 from consentry.node.certificates import check_authority
 from consentry.node.config import (
@@ -57,7 +58,8 @@ def list_corrupt_credentials(
         names.add(CERTIFICATE_FILE_NAME)
     try:
         keys = load_secrets(directory)
-        if bytes(SigningKey(keys.signing_key).verify_key) != member.verify_key:
+        verify_key = bytes(SigningKey(keys.signing_key).verify_key)
+        if all(key.verify_key != verify_key for key in member.list_keys()):
             names |= {ROSTER_FILE_NAME, SECRETS_FILE_NAME}
         if not _can_decrypt_results(keys.storage_key, blob_paths):
             names.add(SECRETS_FILE_NAME)
@@ -71,6 +73,8 @@ def _read_verified_member(directory: Path, member_name: str) -> MemberInfo:
     for member in members:
         check_member(member)
         check_authority(member.ca_certificate)
+        if member.name == member_name and member.version:
+            verify_member_document(member, member)
     return Roster(members).get_member(member_name)
 
 

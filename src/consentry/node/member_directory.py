@@ -33,7 +33,7 @@ class MemberDirectory:
         for index in range(len(endpoints)):
             write_node_directory(self.get_node_directory(index), identity, index, [identity.info])
         write_file(self.path / "ca.pem", identity.authority.certificate_pem.encode(), mode=0o644)
-        self._store_identity(identity)
+        self.store_identity(identity)
         sync_tree(self.path)
         return identity
 
@@ -66,9 +66,9 @@ class MemberDirectory:
         roster = [identity.info]
         write_node_directory(output_directory, identity, index, roster, is_first_start=False)
         sync_tree(output_directory)
-        self._store_identity(identity)
+        self.store_identity(identity)
         return identity
 
-    def _store_identity(self, identity: MemberIdentity) -> None:
+    def store_identity(self, identity: MemberIdentity) -> None:
         write_versioned_file(self._identity_path, identity)
         write_member_file(self.member_file_path, identity.info)

@@ -10,6 +10,7 @@ from prometheus_client.registry import Collector
 from consentry.consent.approval.approvals import REVIEW_GROUP
 from consentry.consent.invalidation.revocations import REVOCATION_GROUP
 from consentry.consent.permits.open_permits import PERMIT_GROUP
+from consentry.model.identity import NodeKey
 from consentry.model.version import VERSION
 from consentry.node.context import NodeContext
 
@@ -122,6 +123,18 @@ class Metrics:
                 "The highest protocol version of this node's release.",
                 lambda: context.environment.versions.highest,
             ),
+            "key_creation_timestamp_seconds": (
+                "When the node's oldest active key was created, or 0 if before release 0.6.0.",
+                lambda: get_node_key(context).created_at or 0,
+            ),
+            "document_version": (
+                "The version of the member's document of keys and addresses.",
+                lambda: context.roster_store.get_own_document().version,
+            ),
+            "unconfirmed_members": (
+                "Members that have not confirmed that version.",
+                lambda: len(context.documents.get_status().unconfirmed_members),
+            ),
             "open_permits": (
                 "Permits that this member issued and has not closed.",
                 lambda: len(ledger.list_open_local(PERMIT_GROUP)),
@@ -173,6 +186,12 @@ class Metrics:
 
     def encode(self) -> bytes:
         return prometheus_client.generate_latest(self._registry)
+
+
+def get_node_key(context: NodeContext) -> NodeKey:
+    """Return the oldest active key of this node."""
+    keys = context.roster_store.get_own_document().list_keys()
+    return next(k for k in keys if k.index == context.config.index and k.end_version is None)
 
 
 def get_disk_free_bytes(context: NodeContext) -> int:

@@ -9,6 +9,7 @@ import secrets
 import signal
 import time
 from contextlib import AsyncExitStack, closing
+from functools import partial
 from pathlib import Path
 from random import SystemRandom
 
@@ -43,6 +44,7 @@ from consentry.node.config import (
 from consentry.node.context import NodeContext
 from consentry.node.locking import lock_directory
 from consentry.node.logs import configure_logging
+from consentry.node.member_documents import MemberDocuments
 from consentry.node.memory import limit_malloc_arenas, trim_heap_periodically
 from consentry.node.roster_store import RosterStore, read_bootstrap_roster
 from consentry.node.services import Services
@@ -161,14 +163,15 @@ async def _start_node(
     api_server = await start_api(context)
     servers.push_async_callback(api_server.stop)
     servers.callback(context.transport.close)
-    asyncio.get_running_loop().add_signal_handler(
-        signal.SIGHUP, _reload_certificate, identity, context.engine, api_server
-    )
+    reload_certificate = partial(_reload_certificate, identity, context.engine, api_server)
+    context.certificate_listeners.append(reload_certificate)
+    asyncio.get_running_loop().add_signal_handler(signal.SIGHUP, reload_certificate)
     _logger.info("recovering the ledger", extra={"boot_id": context.environment.boot_id})
 
     await context.ledger.wait_until_active()
     context.upgrades.start()
     context.roster_store.load_local()
+    context.documents.start()
     move_unknown_blobs(config.directory, context.ledger)
     purger = AbandonedPartPurger(config.directory, context.ledger)
     archiver = context.ledger.archiver
@@ -204,7 +207,7 @@ def _create_context(
     database = open_database(config.directory / LEDGER_FILE_NAME, node_count)
     ledger = ReplicatedLedger(environment, transport, database)
     transport.is_ledger_impaired = ledger.is_impaired
-    signer = Signer(config.member, member_secrets.signing_key, roster)
+    signer = Signer(config.member, member_secrets.signing_key, roster, member_secrets.data_key)
     engine_config = EngineConfig(
         directory=config.directory / ENGINE_DIRECTORY_NAME,
         blob_directory=blob_directory,
@@ -230,6 +233,10 @@ def _create_context(
         limits.retained_bytes,
         limits.thread_count,
     )
+    services = Services(
+        environment, transport, ledger, signer, engine, blobs, tables, escrow_limits
+    )
+    roster_store = RosterStore(environment, transport, ledger)
     return NodeContext(
         config=config,
         environment=environment,
@@ -239,10 +246,11 @@ def _create_context(
         engine=engine,
         blobs=blobs,
         tables=tables,
-        services=Services(
-            environment, transport, ledger, signer, engine, blobs, tables, escrow_limits
+        services=services,
+        roster_store=roster_store,
+        documents=MemberDocuments(
+            services.resources, roster_store, services.removals.close_node_permits
         ),
-        roster_store=RosterStore(environment, transport, ledger),
         upgrades=Upgrades(environment, transport, ledger),
     )
 

@@ -1,8 +1,9 @@
 """Creates a member's keys and the directories of its nodes."""
 
 import secrets
+import time
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from pathlib import Path
 
 from msgspec import Struct, structs
@@ -11,10 +12,22 @@ from nacl.signing import SigningKey
 from consentry.ledger.storage.database import initialize_database
 from consentry.model.errors import ConflictError, InvalidRequestError
 from consentry.model.files import write_file
-from consentry.model.identity import MemberInfo, NodeAddress, NodeId
+from consentry.model.identity import MemberInfo, NodeAddress, NodeId, NodeKey
+from consentry.model.membership import (
+    KEY_COUNT_MAX,
+    SealedCredentials,
+    encode_for_signature,
+    verify_member_document,
+)
 from consentry.node import config
-from consentry.node.certificates import KeyPair, create_authority, issue_node_certificate
+from consentry.node.certificates import (
+    KeyPair,
+    create_authority,
+    issue_node_certificate,
+    sign_with_authority,
+)
 from consentry.node.config import ListenAddresses, MemberSecrets
+from consentry.node.credentials import NodeCredentials, seal_credentials
 from consentry.node.roster_store import check_member, write_bootstrap_roster
 from consentry.transport.addresses import join_address
 
@@ -51,7 +64,15 @@ class MemberIdentity(Struct, frozen=True):
     name: str
     endpoints: tuple[Endpoint, ...]
     authority: KeyPair
-    secrets: MemberSecrets
+    secrets: MemberSecrets  # The public key of its `signing_key` is the member's id
+    version: int = 0  # This and the next two fields are those of the member's document
+    keys: tuple[NodeKey, ...] = ()
+    signature: bytes = b""
+    signing_keys: tuple[bytes, ...] = ()  # Of each node's latest key; empty if they share one
+    revoked_indexes: tuple[int, ...] = ()  # Until their revocation is acknowledged
+
+    def __repr__(self) -> str:
+        return f"MemberIdentity(name={self.name!r})"
 
     def __post_init__(self) -> None:
         check_member(self.info)
@@ -73,7 +94,15 @@ class MemberIdentity(Struct, frozen=True):
             self.authority.certificate_pem,
             bytes(SigningKey(self.secrets.signing_key).verify_key),
             tuple(NodeAddress(node.peer_address, node.data_address) for node in self.endpoints),
+            self.version,
+            self.keys,
+            self.signature,
         )
+
+    @property
+    def is_rotating(self) -> bool:
+        """Whether some node has both an old and a new active key."""
+        return sum(key.end_version is None for key in self.keys) > len(self.endpoints)
 
     @property
     def api_urls(self) -> list[str]:
@@ -88,12 +117,102 @@ class MemberIdentity(Struct, frozen=True):
     def move_node(self, index: int, endpoint: Endpoint) -> "MemberIdentity":
         self.check_index(index)
         endpoints = (*self.endpoints[:index], endpoint, *self.endpoints[index + 1 :])
-        return structs.replace(self, endpoints=endpoints)
+        return self._sign_version(self._next_version, endpoints=endpoints)
+
+    def check_revocable(self, indexes: Collection[int]) -> None:
+        for index in indexes:
+            self.check_index(index)
+        if 2 * len(indexes) > len(self.endpoints):
+            raise InvalidRequestError(
+                f"only a minority of the {len(self.endpoints)} node(s) can be revoked. Replace or "
+                "restore the nodes, and end their keys with `consentry member rotate-keys`"
+            )
+
+    def add_keys(self, revoked_indexes: Collection[int] = ()) -> "MemberIdentity":
+        """Give every node another key, and revoke the active ones of `revoked_indexes`."""
+        version = self._next_version
+        old_keys = [
+            structs.replace(key, end_version=version, is_revoked=True)
+            if key.index in revoked_indexes and key.end_version is None
+            else key
+            for key in self.info.list_keys()
+        ]
+        signing_keys, new_keys = _create_node_keys(len(self.endpoints), version)
+        return self._sign_version(
+            version,
+            keys=(*old_keys, *new_keys)[-KEY_COUNT_MAX:],
+            signing_keys=signing_keys,
+            secrets=structs.replace(self.secrets, data_key=secrets.token_bytes(32)),
+            revoked_indexes=tuple(sorted(revoked_indexes)),
+        )
+
+    def retire_keys(self) -> "MemberIdentity":
+        """End every key but the latest of each node."""
+        version, latest_version = self._next_version, self.keys[-1].first_version
+        keys = tuple(
+            structs.replace(key, end_version=version)
+            if key.end_version is None and key.first_version < latest_version
+            else key
+            for key in self.keys
+        )
+        return self._sign_version(version, keys=keys)
+
+    def follow_document(self, document: MemberInfo) -> "MemberIdentity":
+        """Return `self`, or if it is from a backup older than `document`, a base for `add_keys`."""
+        if document.version < max(self.version, 2) or document == self.info:
+            return self
+        verify_member_document(document, self.info)
+        if document.nodes != self.info.nodes:
+            raise ConflictError(
+                f"identity.json has other addresses than version {document.version} of the "
+                "member's document; use a later backup of it, or correct its `endpoints`"
+            )
+        return structs.replace(self, version=document.version, keys=document.keys)
+
+    def get_node_secrets(self, index: int) -> MemberSecrets:
+        if not self.signing_keys:
+            return self.secrets
+        return structs.replace(self.secrets, signing_key=self.signing_keys[index])
+
+    def issue_certificate(self, index: int) -> str:
+        """Return a new certificate of the node `index`, followed by its private key."""
+        host, key = self.endpoints[index].host, self.info.get_latest_key(index)
+        pair = issue_node_certificate(self.authority, index, [host], key_version=key.first_version)
+        return pair.certificate_pem + pair.key_pem
+
+    def seal_node_credentials(self, index: int) -> SealedCredentials:
+        credentials = NodeCredentials(
+            self.info,
+            self.issue_certificate(index),
+            self.signing_keys[index],
+            self.secrets.data_key,
+        )
+        keys = (key for key in self.keys if key.index == index and not key.is_revoked)
+        return seal_credentials(credentials, (key.verify_key for key in keys))
+
+    @property
+    def _next_version(self) -> int:
+        return max(self.version, 1) + 1  # Nodes do not announce version 1.
+
+    def _sign_version(self, version: int, **changes: object) -> "MemberIdentity":
+        identity = structs.replace(self, version=version, **changes)
+        signature = sign_with_authority(self.authority, encode_for_signature(identity.info))
+        return structs.replace(identity, signature=signature)
+
+
+def _create_node_keys(count: int, version: int) -> tuple[tuple[bytes, ...], tuple[NodeKey, ...]]:
+    keys = [SigningKey.generate() for _ in range(count)]
+    return tuple(map(bytes, keys)), tuple(
+        NodeKey(index, bytes(key.verify_key), version, time.time())
+        for index, key in enumerate(keys)
+    )
 
 
 def create_member(name: str, endpoints: Sequence[Endpoint]) -> MemberIdentity:
-    member_secrets = MemberSecrets(secrets.token_bytes(32), secrets.token_bytes(32))
-    return MemberIdentity(name, tuple(endpoints), create_authority(name), member_secrets)
+    member_secrets = MemberSecrets(*(secrets.token_bytes(32) for _ in range(3)))
+    identity = MemberIdentity(name, tuple(endpoints), create_authority(name), member_secrets)
+    signing_keys, keys = _create_node_keys(len(endpoints), 1)
+    return identity._sign_version(1, keys=keys, signing_keys=signing_keys)
 
 
 def create_empty_directory(directory: Path) -> None:
@@ -123,7 +242,7 @@ def write_node_directory(
     listen_host = endpoint.listen_host or endpoint.host
     listen = ListenAddresses(*(join_address(listen_host, port) for port in endpoint.ports))
     write_node_certificate(directory / config.CERTIFICATE_FILE_NAME, identity, index)
-    config.write_secrets(directory, identity.secrets)
+    config.write_secrets(directory, identity.get_node_secrets(index))
     write_bootstrap_roster(directory, roster)
     if is_first_start:
         initialize_database(directory / config.LEDGER_FILE_NAME, len(identity.endpoints))
@@ -133,5 +252,4 @@ def write_node_directory(
 
 def write_node_certificate(path: Path, identity: MemberIdentity, index: int) -> None:
     """Write a new key and certificate for node `index`."""
-    key_pair = issue_node_certificate(identity.authority, index, [identity.endpoints[index].host])
-    write_file(path, (key_pair.certificate_pem + key_pair.key_pem).encode())
+    write_file(path, identity.issue_certificate(index).encode())

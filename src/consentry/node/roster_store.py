@@ -4,7 +4,7 @@ Version 0 is the file in the node's directory. `roster/<n>` holds the whole of v
 """
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -23,6 +23,7 @@ from consentry.model.errors import ConflictError, InvalidRequestError, NotFoundE
 from consentry.model.files import read_versioned_file, write_versioned_file
 from consentry.model.identity import MemberInfo, NodeAddress, Roster, User
 from consentry.model.membership import (
+    KEY_COUNT_MAX,
     RosterChange,
     RosterEntry,
     RosterView,
@@ -68,8 +69,14 @@ def check_member(member: MemberInfo) -> None:
         raise InvalidRequestError(f"the member name {member.name!r} is reserved")
     if len(member.nodes) not in NODE_COUNTS:
         raise InvalidRequestError(f"a member has 1, 3 or 5 nodes, not {len(member.nodes)}")
-    if len(member.verify_key) != _VERIFY_KEY_BYTES:
+    check_count("keys", member.keys, KEY_COUNT_MAX)
+    if {len(member.verify_key), *(len(key.verify_key) for key in member.keys)} != {
+        _VERIFY_KEY_BYTES
+    }:
         raise InvalidRequestError(f"verify_key must have {_VERIFY_KEY_BYTES} bytes")
+    active_indexes = {key.index for key in member.list_keys() if key.end_version is None}
+    if active_indexes != set(range(len(member.nodes))):
+        raise InvalidRequestError(f"each node of {member.name}, and no other, needs an active key")
     for node in member.nodes:
         split_address(node.peer_address)
         split_address(node.data_address)
@@ -83,6 +90,7 @@ class RosterStore:
         self._transport = transport
         self._ledger = ledger
         self._bootstrap = self._current = RosterVersion(0, tuple(environment.roster))
+        self._provisioned = environment.roster.get_member(environment.member)
         self._overrides: dict[int, NodeAddress] = {}  # By index of a node of this member
         ledger.add_listener(ROSTER_PREFIX, self._apply_record)
         add_audit_listener(ledger, ROSTER_PREFIX, _create_events)
@@ -102,6 +110,48 @@ class RosterStore:
     def get_provisioned_addresses(self) -> tuple[NodeAddress, ...]:
         """Return this member's addresses as of the creation of this node's directory."""
         return self._get_own_addresses(self._bootstrap)
+
+    def set_provisioned_document(self, document: MemberInfo) -> None:
+        """Use the `document` in this node's directory, unless the ledger has one as recent."""
+        self._provisioned = document
+        self._update_roster()
+
+    def get_own_document(self) -> MemberInfo:
+        return self._get_own_document(self._current)
+
+    def list_documents(self) -> list[MemberInfo]:
+        """Unlike those of `environment.roster`, these have no overridden address."""
+        own = self.get_own_document()
+        return [own if item.name == own.name else item for item in self._current.members]
+
+    async def adopt_documents(
+        self, documents: Sequence[MemberInfo], user: str = "", outcome: RequestOutcome = UNRECORDED
+    ) -> None:
+        """Return once a majority has each of the verified `documents`, or a later version."""
+
+        async def create_successor() -> Record:
+            last = (await self._ledger.read_last([ROSTER_PREFIX])).get(ROSTER_PREFIX)
+            base = decode(last.value, RosterVersion) if last else self._bootstrap
+            members, changes = {member.name: member for member in base.members}, {}
+            for document in documents:
+                check_member(document)
+                known = members.get(document.name)
+                if known and _is_same_member(known, document) and known.version < document.version:
+                    members[document.name] = document
+                    changes[document.name] = {
+                        "version": document.version,
+                        "fingerprint": compute_member_fingerprint(document),
+                        "revoked_nodes": list(map(str, document.list_revoked_nodes(known.version))),
+                    }
+            if last is not None and not changes:
+                return last
+            version = base.version + 1
+            event = EventRecord("roster_change", user, {"version": version, "documents": changes})
+            value = encode(RosterVersion(version, tuple(members.values()), event))
+            key = get_sequence_key(ROSTER_PREFIX, version)
+            return Record(key, value, self._environment.get_time())
+
+        await self._commit_version(outcome, create_successor)
 
     def override_address(self, index: int, address: NodeAddress | None) -> None:
         """Reach this member's node `index` at `address`, until the roster gives it a new one."""
@@ -142,10 +192,16 @@ class RosterStore:
             key = get_sequence_key(ROSTER_PREFIX, proposal.version)
             return Record(key, encode(proposal), self._environment.get_time())
 
+        return _create_view(await self._commit_version(outcome, create_successor))
+
+    async def _commit_version(
+        self, outcome: RequestOutcome, create_successor: Callable[[], Awaitable[Record]]
+    ) -> RosterVersion:
         record = await outcome.commit_record(self._ledger, create_successor)
         await self._ledger.append([record, *_create_events(record)])
+        self._apply_record(record)
         await self._notify_nodes()
-        return _create_view(decode(record.value, RosterVersion))
+        return decode(record.value, RosterVersion)
 
     async def _read_version(self, version: int) -> RosterVersion:
         if version == 0:
@@ -208,7 +264,11 @@ class RosterStore:
             self._update_roster()
 
     def _get_own_addresses(self, version: RosterVersion) -> tuple[NodeAddress, ...]:
-        return Roster(version.members).get_member(self._environment.member).nodes
+        return self._get_own_document(version).nodes
+
+    def _get_own_document(self, version: RosterVersion) -> MemberInfo:
+        recorded = Roster(version.members).get_member(self._environment.member)
+        return max(recorded, self._provisioned, key=lambda document: document.version)
 
     def _update_roster(self) -> None:
         addresses = dict(enumerate(self._get_own_addresses(self._current))) | self._overrides
@@ -217,7 +277,7 @@ class RosterStore:
             replace(member, nodes=tuple(addresses.values()))
             if member.name == self._environment.member
             else member
-            for member in self._current.members
+            for member in self.list_documents()
         )
 
 
@@ -246,6 +306,10 @@ def _check_entry(entry: RosterEntry) -> None:
     check_authority(entry.member.ca_certificate)
 
 
+def _is_same_member(first: MemberInfo, second: MemberInfo) -> bool:
+    return (first.ca_certificate, first.verify_key) == (second.ca_certificate, second.verify_key)
+
+
 def _check_conflicts(member: MemberInfo, members: dict[str, MemberInfo]) -> None:
     """Allow a new member with keys of its own, or new addresses for an existing one."""
     for other in members.values():
@@ -256,6 +320,11 @@ def _check_conflicts(member: MemberInfo, members: dict[str, MemberInfo]) -> None
         if other.name != member.name:
             if any(has_same_keys):
                 raise ConflictError(f"{member.name} has the authority or key of {other.name}")
+        elif all(has_same_keys) and member.version < other.version:
+            raise ConflictError(
+                f"the file of {member.name} has version {member.version}, and the roster already "
+                f"has version {other.version}"
+            )
         elif not all(has_same_keys) or len(other.nodes) != len(member.nodes):
             raise ConflictError(
                 f"{member.name} is in the roster with other keys or another node count; "

@@ -69,7 +69,7 @@ class Services:
         limits: EscrowLimits,
     ) -> None:
         resources = Resources(environment, transport, ledger, signer, engine, blobs, tables)
-        self._resources = resources
+        self.resources = resources
         contracts = Contracts(resources)
         self.policies = Policies(resources)
         decisions = Decisions(resources, contracts, self.policies)
@@ -164,4 +164,4 @@ class Services:
             start_service()
 
     async def stop(self) -> None:
-        await self._resources.tasks.stop()
+        await self.resources.tasks.stop()

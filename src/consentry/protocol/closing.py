@@ -13,7 +13,7 @@ from consentry.protocol.issuing import check_holder
 from consentry.wire.consent import Attempt, DeliveryEnd, FenceReceipt
 from consentry.wire.contract import Contract
 from consentry.wire.records import ClosureRoute
-from consentry.wire.signing import Signed, Signer
+from consentry.wire.signing import Signed, Signer, UnusableKeyError
 
 
 class Evidence(StrEnum):
@@ -88,7 +88,7 @@ def get_return_evidence(
     if caller.member != attempt.escrow:
         raise PermissionDeniedError(f"only {attempt.escrow} returns this delivery permit")
     if delivery_end is not None and delivery_end.member == attempt.holder.member:
-        with suppress(PermissionDeniedError):  # Forged, or its signer has left the roster
+        with suppress(PermissionDeniedError, UnusableKeyError):  # Forged, or its key has ended
             if signer.verify(delivery_end, DeliveryEnd).attempt_id == attempt.attempt_id:
                 return {Evidence.HOLDER_STOPPED, Evidence.ESCROW_FENCED}
     return {Evidence.ESCROW_FENCED}

@@ -226,12 +226,11 @@ class TlsTransport:
         removed_members = {
             name
             for name, member in previous_members.items()
-            if name not in self._members
-            or self._members[name].ca_certificate != member.ca_certificate
+            if name not in self._members or not self._members[name].keeps_connections_of(member)
         }
         self._identity.replace_members(self._roster)
         self._node_ids.clear()
-        self._server.abort_members(removed_members, "the member was removed from the roster")
+        self._server.abort_members(removed_members, "the member or its keys left the roster")
         for node, link in list(self._links.items()):
             if node.member in removed_members or self._find_address(node) != link.address:
                 self._links.pop(node).abort("its roster entry was changed or removed")

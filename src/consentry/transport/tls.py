@@ -23,7 +23,10 @@ from consentry.model.identity import MemberInfo, NodeId
 from consentry.model.tls import create_tls_context
 
 NODE_URI_PREFIX = "consentry:node:"  # Followed by the node index, as a subject alternative name
+# Followed by the `first_version` of the node's key. A certificate without it names version 0.
+VERSION_URI_PREFIX = "consentry:version:"
 
+_VERSION_URI_PATTERN = re.compile(re.escape(VERSION_URI_PREFIX) + "([0-9]{1,9})")
 _NODE_URI_PATTERN = re.compile(re.escape(NODE_URI_PREFIX) + "([0-9]{1,3})")
 _SHARED_ROOTS = ""
 _LINGER_ZERO = struct.pack("ii", 1, 0)
@@ -129,17 +132,19 @@ class TlsIdentity:
         member = self._members_by_server_name.get(_format_server_name(fingerprint))
         if member is None:
             raise AuthenticationError(f"root certificate {fingerprint} is not in the roster")
-        indexes = [
-            int(match[1])
-            for kind, name in chain[0].get_info().get("subjectAltName", ())
-            if kind == "URI" and (match := _NODE_URI_PATTERN.fullmatch(name))
-        ]
+        names = chain[0].get_info().get("subjectAltName", ())
+        indexes, versions = (
+            [int(match[1]) for kind, name in names if kind == "URI" and (match := parse(name))]
+            for parse in (_NODE_URI_PATTERN.fullmatch, _VERSION_URI_PATTERN.fullmatch)
+        )
         if len(indexes) != 1 or indexes[0] >= len(member.nodes):
             raise AuthenticationError(
                 f"the certificate must name one of the {len(member.nodes)} nodes of "
                 f"{member.name}, but names indexes {indexes}"
             )
         node = NodeId(member.name, indexes[0])
+        if min(versions, default=0) < member.get_certificate_floor(node.index):
+            raise AuthenticationError(f"this certificate of {node} was retired or revoked")
         if expected is not None and node != expected:
             raise AuthenticationError(f"expected node {expected}, but reached {node}")
         return node

@@ -151,6 +151,7 @@ class NodeHealth(Struct, frozen=True, kw_only=True):
     release: str | None = None
     versions: VersionRange | None = None  # The protocol versions that `release` supports
     active_version: int | None = None  # None until the ledger has recovered
+    key_created_at: float | None = None  # None for a key from before release 0.6.0
 
 
 class TokenRequest(Struct, frozen=True, forbid_unknown_fields=True):

@@ -9,9 +9,10 @@ import hashlib
 from msgspec import Raw, Struct
 
 from consentry.model.encoding import Tagged
+from consentry.model.identity import MemberInfo
 from consentry.wire.signing import Signed
 
-EXPORT_FORMAT_VERSION = 2
+EXPORT_FORMAT_VERSION = 3
 EXPORT_MEDIA_TYPE = "application/x-ndjson"
 
 
@@ -27,6 +28,8 @@ class HeaderLine(_Line, frozen=True, tag="header"):
     # The export has the records with `since <= time < until`. None means no bound.
     since: float | None = None
     until: float | None = None
+    # The signed documents that the exporter knew, so that earlier member files suffice
+    documents: tuple[MemberInfo, ...] = ()
 
 
 class RecordLine(_Line, frozen=True, tag="record"):

@@ -7,11 +7,11 @@ from msgspec import Struct
 
 from consentry.wire.consent import ScopeKind
 
-DependencyKind = Literal[ScopeKind, "snapshot", "member", "policy", "part"]
+DependencyKind = Literal[ScopeKind, "snapshot", "member", "node", "policy", "part"]
 
 
 class Dependency(Struct, frozen=True, order=True, array_like=True):
-    """A revocation scope such as a contract, a snapshot, or a member of the roster.
+    """A revocation scope such as a contract, a snapshot, a member of the roster, or a node.
 
     Its name has a meaning only at the member that can invalidate it. Only retained inputs depend
     on the generation of a `policy`, and on a `part`, whose name is `<table>/<part id>`.

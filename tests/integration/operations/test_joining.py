@@ -48,6 +48,10 @@ def run_load(bank, contract, expected_total):
     assert set(totals) == {expected_total}
 
 
+def list_fingerprints(bank):
+    return [entry["fingerprint"] for entry in bank.run_as("admin", "roster", "list")["entries"]]
+
+
 def renew_certificates(bank):
     paths = run_command("member", "renew", bank.member_directory)["certificates"]
     for index, path in enumerate(paths):
@@ -76,8 +80,7 @@ def test_alliance_grows_and_is_maintained_under_load(tmp_path):
             # An escrow's machine is lost, and its replacement has another address.
             second.hosts[1] = allocate_host()
             second.replace_node(1, "--node", second.hosts[1])
-            second.add_to_roster([second])
-            list(executor.map(lambda bank: bank.add_to_roster([second]), [first, third, fourth]))
+            wait_until(lambda: all(second.fingerprint in list_fingerprints(bank) for bank in banks))
             second.stop_node(0)  # The replacement is now part of the only majority
             wait_for_progress()
             second.start_nodes([0])
@@ -88,10 +91,8 @@ def test_alliance_grows_and_is_maintained_under_load(tmp_path):
                 wait_for_progress()
                 first.start_nodes([index])
 
-        roster = first.run_as("admin", "roster", "remove", fourth.name)
-        assert [entry["fingerprint"] for entry in roster["entries"]] == [
-            bank.fingerprint for bank in founders
-        ]
+        first.run_as("admin", "roster", "remove", fourth.name)
+        assert list_fingerprints(first) == [bank.fingerprint for bank in founders]
         with (
             first.connect("analyst") as client,
             pytest.raises(ConsentryError, match=fourth.name),
@@ -107,7 +108,10 @@ def test_alliance_grows_and_is_maintained_under_load(tmp_path):
             assert not report["unverified_members"]
         changes = first.run_as("auditor", "audit", "list", "--kind", "roster_change")
         assert [(change["user"], change["details"]["version"]) for change in changes] == [
-            ("admin", version) for version in (4, 3, 2, 1)
+            ("admin", 4),
+            ("", 3),
+            ("admin", 2),
+            ("admin", 1),
         ]
         log_lines = first.get_log_path(0).read_text().splitlines()
         assert "error" not in {json.loads(line)["level"] for line in log_lines}, log_lines

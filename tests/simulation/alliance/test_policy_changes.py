@@ -76,7 +76,7 @@ def test_node_with_a_stale_policy_reads_the_current_one_before_it_refuses(monkey
 def expect_stored_result(world, status):
     """Put the driver in the state of one that has a reply of `ESCROW`, and loses the commit."""
     (escrow,), (gateway,) = map(world.list_machines, (ESCROW, REQUESTER))
-    history = RunHistory(escrow.services._resources, REQUESTER, status.contract_id, status.run_id)
+    history = RunHistory(escrow.services.resources, REQUESTER, status.contract_id, status.run_id)
     driver = gateway.services.deliveries._coordinator.get_driver(status.run_id)
     driver.expected_result = history.get_result()
     driver.has_expected_result.set()

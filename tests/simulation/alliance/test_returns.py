@@ -13,7 +13,7 @@ def test_node_refuses_to_return_the_permits_of_an_attempt_that_it_holds():
     async def run_scenario():
         async with start_workload(0) as workload:
             [machine] = workload.world.list_machines(REQUESTER)
-            attempts = Attempts(machine.services._resources)
+            attempts = Attempts(machine.services.resources)
             fields = {"contract_id": "contract", "run_id": "run", "slot": 0, "escrow": REQUESTER}
             held = attempts.register_attempt([], None, kind="delivery", **fields)
             with pytest.raises(PermissionDeniedError, match="still holds"):

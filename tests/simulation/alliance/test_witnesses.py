@@ -74,7 +74,7 @@ def test_change_is_witnessed_despite(fault):
             await machines[1].process.create_task(machines[1].services.witnesses.publish())
             await asyncio.sleep(3)
             snapshot, machine = take_snapshot(world, OWNER), machines[1]
-            record = machine.services._resources.create_record("event/load", None)
+            record = machine.services.resources.create_record("event/load", None)
             await machine.process.create_task(machine.ledger.append([record]))
             for machine in machines if fault == "rolling_restart" else ():
                 await asyncio.sleep(2)

@@ -21,7 +21,8 @@ from consentry.model.errors import (
     RefusedError,
     UnavailableError,
 )
-from consentry.model.identity import MemberInfo, NodeId, Roster
+from consentry.model.identity import MemberInfo, NodeId, NodeKey, Roster
+from consentry.model.membership import KeyStatus
 from consentry.node.api.server import start_api
 from consentry.node.authentication import create_bootstrap_tokens
 from consentry.node.certificates import create_authority, issue_node_certificate
@@ -141,7 +142,9 @@ class StubNode:
         with socket.create_server(("127.0.0.1", 0)) as listener:
             self.port = listener.getsockname()[1]
         self.url = f"https://127.0.0.1:{self.port}"
-        roster = Roster([MemberInfo("bank_01", "", b"", ())])
+        keys = (NodeKey(index, b""),)
+        document = MemberInfo("bank_01", "", b"", (), keys=keys)
+        roster = Roster([document])
         self.former_analysts = []
         context = SimpleNamespace(
             blobs=SimpleNamespace(is_restoring=False),
@@ -158,6 +161,8 @@ class StubNode:
             environment=Environment(
                 NodeId("bank_01", index), "boot", roster, member.get_time, random.Random(index)
             ),
+            documents=SimpleNamespace(get_status=lambda: KeyStatus(document, ())),
+            roster_store=SimpleNamespace(get_own_document=lambda: document),
             engine=SimpleNamespace(get_sandbox_error=lambda: None),
             ledger=self.ledger,
             transport=SimpleNamespace(

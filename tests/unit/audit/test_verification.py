@@ -124,8 +124,8 @@ def test_export_of_format_version_1_verifies():
 
 
 def test_unknown_format_version_is_refused(lines):
-    header = lines[0].replace(b'"format_version":2', b'"format_version":3')
-    with pytest.raises(InvalidExportError, match="unsupported export format_version 3"):
+    header = lines[0].replace(b'"format_version":3', b'"format_version":4')
+    with pytest.raises(InvalidExportError, match="unsupported export format_version 4"):
         verify_lines([header, *lines[1:]])
 
 

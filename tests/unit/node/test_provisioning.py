@@ -23,7 +23,7 @@ def test_node_directory_matches_the_member(member):
     identity = member.load_identity()
     config = load_config(member.get_node_directory(1))
     assert (str(config.node), config.listen.api_address) == ("bank_01/1", "[fd00::2]:7402")
-    assert load_secrets(config.directory) == identity.secrets
+    assert load_secrets(config.directory) == identity.get_node_secrets(1)
     assert read_member_file(member.member_file_path) == identity.info
 
 

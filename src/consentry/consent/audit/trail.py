@@ -203,8 +203,10 @@ class AuditLog:
         user.require_role("auditor")
         member, now = self._environment.member, self._environment.get_time()
         chain = _HashChain()
+        roster = self._environment.roster
+        documents = tuple(m for m in (*roster, *roster.former_members.values()) if m.version > 1)
         chunk = chain.add_line(
-            HeaderLine("", EXPORT_FORMAT_VERSION, member, user.name, now, since, until)
+            HeaderLine("", EXPORT_FORMAT_VERSION, member, user.name, now, since, until, documents)
         )
         cursor = None if since is None else (since, "")
         async for records in self._iter_batches(None, "", cursor, is_descending=False):

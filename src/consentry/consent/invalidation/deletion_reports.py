@@ -12,7 +12,7 @@ from consentry.model.errors import NotFoundError, OverloadedError, PermissionDen
 from consentry.transport.interface import Peer, Request
 from consentry.wire.consent import DeletionReceipt
 from consentry.wire.records import AUDIT_TOPIC
-from consentry.wire.signing import Signed
+from consentry.wire.signing import ALL_KEYS, Signed
 
 RECEIPT_COUNT_MAX = 100
 
@@ -45,7 +45,7 @@ class DeletionReports:
 
     async def _admit_receipt(self, escrow: str, signed: Signed) -> Record:
         resources, members = self._resources, [escrow]
-        contract_id = resources.signer.verify(signed, DeletionReceipt).contract_id
+        contract_id = resources.signer.verify(signed, DeletionReceipt, ALL_KEYS).contract_id
         try:
             contract = (await self._contracts.get_contract(contract_id)).contract
             members.append(contract.requester)

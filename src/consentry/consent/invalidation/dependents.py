@@ -1,4 +1,4 @@
-"""Finds the open permits that depend on a scope, a snapshot or a member."""
+"""Finds the open permits that depend on a scope, a snapshot, a member or a node."""
 
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
@@ -24,6 +24,12 @@ from consentry.wire.records import (
 _RENEWED_SCOPE_KINDS = {"rule", *MEMBER_SCOPE_KINDS}  # The others depend only on the contract
 
 
+def _is_executed_by(attempt: Attempt, invalidated: InvalidatedSet) -> bool:
+    """A delivery needs no closure: each of its chunks reads the next roster version."""
+    holder = Dependency("node", str(attempt.holder))
+    return attempt.kind == "execution" and invalidated.contains_any([holder])
+
+
 class DependentPermits:
     """An unknown pin or contract counts, since stopping another attempt only restarts it."""
 
@@ -42,6 +48,7 @@ class DependentPermits:
             if not (
                 depends_on(item.scopes, invalidated)
                 or ("snapshot" in invalidated.kinds and self._may_read(item.attempt, invalidated))
+                or ("node" in invalidated.kinds and _is_executed_by(item.attempt, invalidated))
                 or (
                     "member" in invalidated.kinds
                     and await self._involves(item.attempt, invalidated)

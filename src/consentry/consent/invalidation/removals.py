@@ -1,4 +1,4 @@
-"""Stops the attempts in which a member takes part that has been removed from the roster."""
+"""Stops the attempts of a member that has been removed from the roster, or of a revoked node."""
 
 import asyncio
 from collections.abc import Collection, Iterable
@@ -21,7 +21,7 @@ from consentry.ledger.intents import Write
 from consentry.ledger.interface import Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.errors import InvalidRequestError, NotFoundError, UnavailableError
-from consentry.model.identity import User
+from consentry.model.identity import NodeId, User
 from consentry.model.membership import AbandonRequest, UnconfirmedPermit
 from consentry.wire.dependencies import Dependency
 from consentry.wire.records import (
@@ -30,7 +30,7 @@ from consentry.wire.records import (
     EventRecord,
     get_sequence_key,
 )
-from consentry.wire.signing import Signed
+from consentry.wire.signing import Signed, has_revoked_key
 
 
 class Removals:
@@ -54,10 +54,13 @@ class Removals:
         tasks, roster = self._resources.tasks, self._resources.environment.roster
 
         def is_affected(held: HeldAttempt) -> bool:
-            return any(name not in roster for name in (held.attempt.escrow, *held.approvers))
+            return any(
+                name not in roster for name in (held.attempt.escrow, *held.approvers)
+            ) or has_removed_issuer(grant.permit for grant in held.grants.values())
 
         def has_removed_issuer(permits: Iterable[Signed]) -> bool:
-            return any(permit.member not in roster for permit in permits)
+            """A copy of a revoked node may have signed permits that no ledger records."""
+            return any(p.member not in roster or has_revoked_key(p, roster) for p in permits)
 
         tasks.start(self._attempts.stop_attempts(is_affected))
         tasks.start(self._releases.stop_releases(has_removed_issuer))
@@ -87,6 +90,19 @@ class Removals:
         if invalidation.closer is None:
             raise UnavailableError(f"{resources.member} could not list its open permits")
         return tuple(_describe_attempts(invalidation.closer.list_unconfirmed()))
+
+    async def close_node_permits(self, nodes: list[NodeId]) -> None:
+        """Return once no rows can reach `nodes`, which the latest roster version has revoked."""
+        record = (await self._resources.ledger.read_last([ROSTER_PREFIX]))[ROSTER_PREFIX]
+        names = list(map(str, nodes))
+        invalidation = self._invalidator.invalidate_dependency(
+            Invalidation(
+                f"the revocation of {', '.join(names)}",
+                [Dependency("node", name) for name in names],
+                [record],
+            )
+        )
+        await asyncio.shield(invalidation.task)
 
     async def list_abandonable_permits(self, user: User) -> list[UnconfirmedPermit]:
         """Return the open permits of deliveries to removed members that nobody has abandoned."""

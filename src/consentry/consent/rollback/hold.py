@@ -5,7 +5,7 @@ names the nonce of each approver's latest hold, and a permit the *epoch* of its 
 docs/recovery.md.
 """
 
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from typing import NoReturn
 
 from consentry.contracts.validation import DURATION_SECONDS_MAX
@@ -18,7 +18,7 @@ from consentry.wire.consent import Permit
 from consentry.wire.contract import Contract
 from consentry.wire.holds import HoldId, HoldRecord
 from consentry.wire.records import PermitSet
-from consentry.wire.signing import Signed, decode_document
+from consentry.wire.signing import Signed, decode_document, has_revoked_key
 
 _NO_HOLD = HoldId()
 
@@ -49,6 +49,8 @@ class Hold:
         self.announce_to: Callable[[str], Awaitable[None]] | None = None
         # Starts to ask a member for its latest hold.
         self.fetch_peer_hold: Callable[[str], object] | None = None
+        # Adopts the member documents that a member knows in a later version.
+        self.fetch_documents: Callable[[str], Awaitable[None]] | None = None
         self.peer_holds: dict[bytes, HoldId] = {}  # By the `verify_key` of a member that was held
         self.closed_epoch = 0  # Every attempt from before this hold is known to have stopped
         self._ended_epoch = 0
@@ -140,7 +142,10 @@ class Hold:
         await self.check_not_held()
         self.check_permits(permit_set.permits)
 
-    def check_permits(self, permits: Iterable[Signed]) -> None:
+    def check_permits(self, permits: Sequence[Signed]) -> None:
+        roster = self._environment.roster  # It may have changed since their verification.
+        if roster.has_revocations and any(has_revoked_key(item, roster) for item in permits):
+            raise UnavailableError("the key of a permit was revoked")
         if (self.epoch or self.peer_holds) and any(map(self.is_void, permits)):
             raise UnavailableError("a permit is older than a restore of its issuer")
 

@@ -34,7 +34,7 @@ from consentry.wire.records import (
     VOID_PREFIX,
     EventRecord,
 )
-from consentry.wire.signing import Signed, decode_document
+from consentry.wire.signing import UNREVOKED_KEYS, Signed, UnusableKeyError, decode_document
 
 _PUBLISH_WAIT_SECONDS = 0.5
 _CHECK_TIMEOUT_SECONDS = 3.0
@@ -195,7 +195,7 @@ class Witnesses:
         resources, signed = self._resources, request.witness
         if signed.member != peer.member or len(signed.payload) > _WITNESS_BYTES_MAX:
             raise InvalidRequestError(f"the request holds no witness of {peer.member}")
-        witness = resources.signer.verify(signed, Witness)
+        witness = resources.signer.verify(signed, Witness, UNREVOKED_KEYS)
         prefix = self._get_kept_prefix(peer.member)
         key = f"{prefix}{witness.epoch:016d}/{witness.time:016d}"
         records = [resources.create_record(key, signed, topic=_KEPT_TOPIC, subject=prefix)]
@@ -322,14 +322,18 @@ class Witnesses:
         resources = self._resources
         try:
             async with asyncio.timeout(_CHECK_TIMEOUT_SECONDS):
+                if resources.hold.fetch_documents is not None:
+                    # A rollback may have lost a node's revocation, or the key of a witness.
+                    await resources.hold.fetch_documents(member)
                 reply = await call_member(resources.transport, member, GetWitness())
         except (ConsentryError, TimeoutError):
             return False
         for signed in reply[:_WITNESS_COUNT_MAX]:
-            with suppress(PermissionDeniedError):  # A forgery
+            with suppress(PermissionDeniedError, UnusableKeyError):  # A forgery
                 key = decode_document(signed, Witness).key
                 if signed.member == resources.member and resources.ledger.get_local(key) is None:
-                    await self._hold_if_lost(resources.signer.verify(signed, Witness), member)
+                    witness = resources.signer.verify(signed, Witness, UNREVOKED_KEYS)
+                    await self._hold_if_lost(witness, member)
         if resources.hold.fetch_peer_hold is not None:
             # Even a rollback that no witness shows may have lost the record of the peer's hold.
             resources.hold.fetch_peer_hold(member)

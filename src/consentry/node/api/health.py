@@ -9,7 +9,7 @@ from consentry.model.errors import UnavailableError
 from consentry.model.version import VERSION
 from consentry.node.api.routing import Call, Router
 from consentry.node.context import NodeContext
-from consentry.node.metrics import METRICS_MEDIA_TYPE, get_disk_free_bytes
+from consentry.node.metrics import METRICS_MEDIA_TYPE, get_disk_free_bytes, get_node_key
 from consentry.runtime.tasks import gather_or_cancel
 from consentry.wire.api import NodeHealth, NodeState, PeerHealth
 
@@ -69,6 +69,7 @@ async def get_health(call: Call, probe_peers: bool = False) -> NodeHealth:
             )
             for member in members
         ),
+        key_created_at=get_node_key(context).created_at,
         release=VERSION,
         versions=context.environment.versions,
         active_version=versions.get_active_version() if context.ledger.is_active else None,
@@ -115,6 +116,12 @@ def _get_state(context: NodeContext) -> tuple[NodeState, str]:
         return "no_sandbox", sandbox_error
     if context.services.hold.is_held_locally:  # Still ready, since officers need its API.
         return "ready", "the member is on hold and grants nothing; see `consentry hold`"
+    if members := context.documents.get_status().unconfirmed_members:
+        return "ready", f"{', '.join(members)} must still confirm the member's keys and addresses"
+    if get_node_key(context) != context.roster_store.get_own_document().get_latest_key(
+        context.config.index
+    ):
+        return "ready", "a key rotation is unfinished; repeat `consentry member rotate-keys`"
     version = context.environment.versions.highest
     if context.upgrades.versions.get_active_version() < version:
         return "ready", f"version {version} is not finalized; see `consentry upgrade status`"

@@ -34,6 +34,7 @@ ROUTE_MODULES = (
     "frames",
     "audit",
     "roster",
+    "keys",
     "upgrade",
     "tokens",
     "hosted",

@@ -29,7 +29,7 @@ class _HashKey:
     """Replaces Ed25519, which would take most of a schedule's time, by a keyed hash."""
 
     def __init__(self, key):
-        self._key = key
+        self._key = self.verify_key = key
 
     def __bytes__(self):
         return self._key
@@ -139,8 +139,8 @@ class AllianceMachine(ClockMachine):
 
 
 class Alliance(World):
-    def __init__(self, seed, node_counts):
-        super().__init__(seed, node_counts, AllianceMachine)
+    def __init__(self, seed, node_counts, machine_class=AllianceMachine):
+        super().__init__(seed, node_counts, machine_class)
         random = self.random
         # An owner part ranges a table of several parts over its nodes.
         self.storages = {name: MemberStorage(random.choice([1, 1, 3])) for name in node_counts}

@@ -51,6 +51,7 @@ function renderHealth(health) {
       "Suspected nodes": `${suspectedCount} of ${nodeCount}`,
       "Free disk": health.freeDisk,
       "Certificate expires": createTime(health.certificate_expires_at),
+      "Key created": health.key_created_at ? createTime(health.key_created_at) : "Before 0.6.0",
     }),
     createCard(
       "Members",

@@ -1,0 +1,21 @@
+# Per-node keys, rotation and revocation
+
+A stolen node used to mean a new member, without its revocations and audit history, and manual work at every peer.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| The root | The existing certificate authority | A new Ed25519 root needs a second exchange of fingerprints by all members. The authority's key was already offline, and in every roster since 0.1.0. The price: the authority itself cannot rotate |
+| The member's id | The old `verify_key` | Holds and witnesses are already keyed by it, so nothing migrates |
+| Naming the key | Its document version and node index, after the signature | A prefix of the key, as first built, cannot tell a forgery from a key that is not known yet, so both were retried. A field in `Signed` changes stored records and `EndDelivery`. Trying each key multiplies the cost of a verification |
+| Ending a certificate | It names the document version of its key, and the document implies a floor | A list of valid certificates locks a rotated node out of a peer that has missed the document, and then nobody can bring it |
+| Distributing keys | The command sends them through the API, encrypted for each node's current key | Copying files to five machines between two commands is the step that operators skip. TLS alone is not enough: a client accepts a revoked node's certificate |
+| Revoking one node | A full rotation in which that node's keys end first | The data key is shared, and so is the signing key of an older member. A separate procedure would have had to do both anyway |
+| An own node that is down | The revocation proceeds, and that node is locked out until the command is repeated | Waiting leaves a shared signing key active |
+| The storage key | Not rotated | It lies beside the only files that it encrypts. The stolen copy has both |
+| Contracts | Any key of the document verifies them | Signing them again needs a rewrite at every party. No run starts without an active key or connection of the requester |
+
+An unknown or ended key is a retryable error. Drivers already ask for approvals again after a stall, and a step under an old data key
+already counts as damaged and is recomputed, so neither needed code.
+
+A permit is verified some awaits before its release's guard is computed. A roster change in between would pass both, so the check that follows
+the append also looks for revoked keys. It is skipped while the roster has none.

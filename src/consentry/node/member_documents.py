@@ -1,0 +1,173 @@
+"""Announces this member's document, and adopts those of its peers. See docs/keys.md."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+
+from consentry.consent.resources import Resources
+from consentry.ledger.requests import UNRECORDED, RequestOutcome
+from consentry.model.encoding import compute_digest
+from consentry.model.errors import ConflictError, ConsentryError, PermissionDeniedError
+from consentry.model.identity import MemberInfo, NodeId, User
+from consentry.model.membership import KeyStatus, verify_member_document
+from consentry.node.roster_store import RosterStore
+from consentry.runtime.task_index import TaskIndex
+from consentry.runtime.tasks import Backoff, retry_while_unavailable
+from consentry.transport.hedging import call_member
+from consentry.transport.interface import Peer, Request
+from consentry.wire.records import get_sequence_key, get_sequence_number
+
+_TURN_SECONDS = 2.0  # Lets one node announce for all
+_RETRY_SECONDS_MAX = 10.0
+_FETCH_INTERVAL_SECONDS = 1.0
+
+
+class AnnounceDocument(Request[None], frozen=True):
+    """Succeeds once the callee's member refuses the keys that `document` has ended."""
+
+    tag = "AnnounceDocument"
+    document: MemberInfo
+    confirmed_version: int  # The callee has already stopped the nodes revoked up to this version
+
+
+class GetDocuments(Request[tuple[MemberInfo, ...]], frozen=True):
+    """Returns the callee's documents that are later than `versions`, which is by member id."""
+
+    tag = "GetDocuments"
+    versions: dict[bytes, int]
+
+
+class MemberDocuments:
+    def __init__(
+        self,
+        resources: Resources,
+        roster_store: RosterStore,
+        close_node_permits: Callable[[list[NodeId]], Awaitable[None]],
+    ) -> None:
+        self._resources = resources
+        self._roster_store = roster_store
+        self._close_node_permits = close_node_permits
+        self._announcements = TaskIndex[None](resources.tasks)  # By member and version
+        self._fetches = TaskIndex[None](resources.tasks)  # By member
+
+    def start(self) -> None:
+        resources = self._resources
+        resources.transport.register(AnnounceDocument, self._handle_announcement)
+        resources.transport.register(GetDocuments, self._handle_get)
+        resources.hold.fetch_documents = self._fetch_documents
+        resources.signer.on_unknown_key = self._start_fetch
+        resources.environment.roster.add_listener(self._schedule_announcements)
+        self._schedule_announcements()
+
+    def get_status(self) -> KeyStatus:
+        """Return this node's view. Its replica may lack a confirmation."""
+        document = self._roster_store.get_own_document()
+        names = (member.name for member in self._resources.environment.roster)
+        unconfirmed = (name for name in names if not self._has_confirmed(name, document))
+        return KeyStatus(document, tuple(sorted(unconfirmed)))
+
+    async def publish_document(
+        self,
+        user: User,
+        document: MemberInfo,
+        timeout_seconds: float,
+        outcome: RequestOutcome = UNRECORDED,
+    ) -> KeyStatus:
+        """Record this member's `document`, and wait up to `timeout_seconds` for confirmations."""
+        user.require_role("admin")
+        store = self._roster_store
+        verify_member_document(document, store.get_own_document())
+        await store.adopt_documents([document], user.name, outcome)
+        if (current := store.get_own_document()) != document:
+            raise ConflictError(
+                f"version {document.version} of the document of {document.name} does not follow "
+                f"the current one, which has version {current.version}"
+            )
+        if tasks := self._start_announcements():
+            await asyncio.wait(tasks, timeout=timeout_seconds)
+        return self.get_status()
+
+    def _schedule_announcements(self) -> None:
+        resources = self._resources
+
+        async def announce_in_turn() -> None:
+            await asyncio.sleep(_TURN_SECONDS * resources.environment.node.index)
+            # The node's directory may have a later document than the ledger.
+            await retry_while_unavailable(
+                resources.environment.random,
+                lambda: self._roster_store.adopt_documents([self._roster_store.get_own_document()]),
+            )
+            self._start_announcements()
+
+        if self.get_status().unconfirmed_members:
+            resources.tasks.start(announce_in_turn())
+
+    def _start_announcements(self) -> list[asyncio.Task[None]]:
+        status = self.get_status()
+        return [
+            self._announcements.ensure_task(
+                (name, status.document.version), partial(self._announce, name, status.document)
+            )
+            for name in status.unconfirmed_members
+        ]
+
+    async def _announce(self, member: str, document: MemberInfo) -> None:
+        resources = self._resources
+        backoff = Backoff(resources.environment.random, 0.1, _RETRY_SECONDS_MAX)
+        while (status := self.get_status()).document == document:
+            if member not in status.unconfirmed_members:
+                return
+            key = get_sequence_key(self._get_confirmation_prefix(member), document.version)
+            request = AnnounceDocument(document, self._get_confirmed_version(member))
+            with suppress(ConsentryError):
+                await call_member(resources.transport, member, request)
+                return await resources.ledger.append([resources.create_record(key, None)])
+            await backoff.sleep()
+
+    def _has_confirmed(self, member: str, document: MemberInfo) -> bool:
+        """Operators exchange the first version as a file."""
+        return document.version <= 1 or document.version <= self._get_confirmed_version(member)
+
+    def _get_confirmed_version(self, member: str) -> int:
+        record = self._resources.ledger.get_last_local(self._get_confirmation_prefix(member))
+        return get_sequence_number(record.key) if record else 0
+
+    def _get_confirmation_prefix(self, member: str) -> str:
+        member_id = self._resources.environment.roster.get_member(member).verify_key
+        return f"document_confirmed/{member}.{compute_digest(member_id)[:16]}/"
+
+    async def _handle_announcement(self, peer: Peer, request: AnnounceDocument) -> None:
+        resources, document = self._resources, request.document
+        verify_member_document(document, resources.environment.roster.get_member(peer.member))
+        await self._roster_store.adopt_documents([document])
+        if nodes := document.list_revoked_nodes(request.confirmed_version):
+            await self._close_node_permits(nodes)
+
+    def _handle_get(self, peer: Peer, request: GetDocuments) -> tuple[MemberInfo, ...]:
+        return tuple(
+            document
+            for document in self._roster_store.list_documents()
+            if document.version > request.versions.get(document.verify_key, document.version)
+        )
+
+    async def _fetch_documents(self, member: str) -> None:
+        """Any member can supply any document, since its root has signed it."""
+        resources, roster = self._resources, self._resources.environment.roster
+        request = GetDocuments({item.verify_key: item.version for item in roster})
+        documents = []
+        for document in await call_member(resources.transport, member, request):
+            with suppress(PermissionDeniedError):
+                if document.name in roster:
+                    verify_member_document(document, roster.get_member(document.name))
+                    documents.append(document)
+        if documents:
+            await self._roster_store.adopt_documents(documents)
+
+    def _start_fetch(self, member: str) -> None:
+        async def fetch_and_wait() -> None:
+            with suppress(ConsentryError):
+                await self._fetch_documents(member)
+            await asyncio.sleep(_FETCH_INTERVAL_SECONDS)  # Bounds the cost of forged key ids
+
+        self._fetches.ensure_task(member, fetch_and_wait)
