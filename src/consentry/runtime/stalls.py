@@ -12,7 +12,7 @@ from consentry.runtime.overload import DecayingPeak, SilenceCounter, get_confirm
 
 PathT = TypeVar("PathT", bound=Hashable)
 
-HEARTBEAT_INTERVAL_SECONDS = 0.2
+HEARTBEAT_INTERVAL_SECONDS = 0.2  # Of a new stream
 PROGRESS_INTERVAL_SECONDS = 0.05  # Between the first checks of a stream
 
 _TIMEOUT_SECONDS = 0.55
@@ -21,6 +21,11 @@ _LARGE_STREAM_TIMEOUT_SECONDS = 2.0  # Several retransmissions on a saturated li
 _TIMEOUT_SECONDS_MAX = 10.0
 _GAP_SECONDS_MAX = 2.0  # A longer gap is a fault that has ended, which predicts nothing
 _AVOIDANCE_SECONDS_MIN = 2.0
+
+
+def get_heartbeat_seconds(age_seconds: float) -> float:
+    """Return the interval for a stream of this age. It grows half as fast as the timeout."""
+    return HEARTBEAT_INTERVAL_SECONDS + get_confirmation_seconds(age_seconds) / 2
 
 
 class PathHealth(Generic[PathT]):

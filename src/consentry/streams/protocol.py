@@ -21,6 +21,7 @@ from msgspec import Struct, field
 
 from consentry.model.errors import ConsentryError, DiskWriteError, ErrorInfo, UnavailableError
 from consentry.model.identity import NodeId
+from consentry.runtime.stalls import HEARTBEAT_INTERVAL_SECONDS, get_heartbeat_seconds
 from consentry.transport.tls import TlsIdentity
 from consentry.wire.retention import ScanKeys
 from consentry.wire.versions import VersionRange
@@ -117,7 +118,9 @@ class DataConnection(asyncio.BufferedProtocol):
         self.sink: SegmentSink | None = None  # Segments are refused while this is None
         self.closed: asyncio.Future[ConsentryError] = asyncio.get_running_loop().create_future()
         self.is_streaming = False
-        self.needs_heartbeats = False  # From a request until the last message of its answer
+        # The loop time of the request, until the last message of its answer
+        self.requested_at: float | None = None
+        self._written_at = 0.0
         self.digest = StreamDigest()  # Of the current stream
         self.received_bytes = 0
         self._is_inside_segment = False  # Of the output
@@ -162,10 +165,14 @@ class DataConnection(asyncio.BufferedProtocol):
         self.queue_message(message)
         self._flush()
 
-    def write_heartbeat(self) -> None:
+    def write_heartbeat(self, now: float) -> None:
         """Does nothing while earlier bytes are waiting: they will be the sign of life."""
-        if self.needs_heartbeats and self._is_writable and not self._is_inside_segment:
-            self.write_message(Heartbeat())
+        if self.requested_at is not None and self._is_writable and not self._is_inside_segment:
+            interval_seconds = get_heartbeat_seconds(now - self.requested_at)
+            # The next call would be too late.
+            if now + HEARTBEAT_INTERVAL_SECONDS >= self._written_at + interval_seconds:
+                self._written_at = now
+                self.write_message(Heartbeat())
 
     def queue_message(self, message: WireMessage) -> None:
         body = msgspec.msgpack.encode(message)

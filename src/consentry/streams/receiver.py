@@ -9,7 +9,11 @@ from msgspec.structs import astuple
 from consentry.model.errors import ConsentryError, ErrorInfo, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.part_files import BLOCK_CHECKSUM_BYTES
-from consentry.runtime.stalls import HEARTBEAT_INTERVAL_SECONDS, PROGRESS_INTERVAL_SECONDS
+from consentry.runtime.stalls import (
+    HEARTBEAT_INTERVAL_SECONDS,
+    PROGRESS_INTERVAL_SECONDS,
+    get_heartbeat_seconds,
+)
 from consentry.streams import protocol as wire
 from consentry.streams.sockets import HANDSHAKE_TIMEOUT_SECONDS
 from consentry.streams.spool import Spool
@@ -69,13 +73,15 @@ async def report_progress(connection_id: int) -> AsyncIterator[tuple[int, float]
     """
     connection = _connections.get(connection_id)
     sink, interval_seconds = connection.sink, PROGRESS_INTERVAL_SECONDS
-    received_bytes, silence_seconds, report = 0, 0.0, (0, 0.0)
+    received_bytes, age_seconds, silence_seconds, report = 0, 0.0, 0.0, (0, 0.0)
     while isinstance(sink, _Staging) and sink is connection.sink and not connection.closed.done():
         staged_bytes = sum(spool.byte_count for spool in sink.spools)
-        is_late = silence_seconds > 2 * HEARTBEAT_INTERVAL_SECONDS
+        interval_seconds_max = get_heartbeat_seconds(age_seconds - silence_seconds)
+        is_late = silence_seconds > interval_seconds_max + HEARTBEAT_INTERVAL_SECONDS
         if report != (report := (staged_bytes, silence_seconds if is_late else 0.0)):
             yield report
         await asyncio.sleep(interval_seconds)
+        age_seconds += interval_seconds
         has_received = received_bytes != (received_bytes := connection.received_bytes)
         silence_seconds = 0.0 if has_received else silence_seconds + interval_seconds
         if has_received:

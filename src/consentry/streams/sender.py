@@ -50,7 +50,7 @@ async def read_requests(index: int) -> AsyncIterator[bytes]:
             await send_error(index, error.to_info())
             raise
         connection.is_streaming, connection.digest = True, wire.StreamDigest()
-        connection.needs_heartbeats = True
+        connection.requested_at = asyncio.get_running_loop().time()
         yield message.body
         await connection.wait_until_idle()
 
@@ -62,8 +62,9 @@ async def send_heartbeats() -> None:
     """
     for _ in range(_HEARTBEATS_PER_CALL):
         await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
+        now = asyncio.get_running_loop().time()
         for connection in _connections.list_connections():
-            connection.write_heartbeat()
+            connection.write_heartbeat(now)
 
 
 async def send_error(index: int, error: ErrorInfo) -> None:
@@ -93,7 +94,7 @@ async def send_trailer(
 async def _end_stream(
     connection: wire.DataConnection, message: wire.Trailer | wire.Failure
 ) -> None:
-    connection.needs_heartbeats = False
+    connection.requested_at = None
     connection.write_message(message)
     timer = asyncio.get_running_loop().call_later(
         STALL_TIMEOUT_SECONDS, connection.abort, "the receiver did not confirm the stream"
