@@ -157,17 +157,21 @@ def is_read_by_bucket(graph: TaskGraph, name: str) -> bool:
 
 
 def choose_bucket_count(
-    byte_count: int, node_count: int, slot_count: int, bucket_bytes: int
+    byte_count: int, node_count: int, slot_count: int, bucket_bytes: int, is_retained: bool
 ) -> int:
-    """Return a power of two times `node_count`. Owners see it, so it is coarse."""
+    """Return a power of two times `node_count`. Owners see it, so it is coarse.
+
+    A retained output serves only runs with its count, so `is_retained` omits every second one.
+    """
     parallel_count = min(node_count * slot_count, byte_count / _PARALLEL_BUCKET_BYTES_MIN)
     count_min = max(
         byte_count / max(bucket_bytes, get_thresholds().bucket_bytes_min), parallel_count
     )
-    count = node_count
-    while count < count_min and 2 * count <= BUCKET_COUNT_MAX:
-        count *= 2
-    return count
+    counts = [node_count << shift for shift in range((BUCKET_COUNT_MAX // node_count).bit_length())]
+    index = next((i for i, count in enumerate(counts) if count >= count_min), len(counts) - 1)
+    if is_retained and index:
+        index -= (len(counts) - 1 - index) % 2
+    return counts[index]
 
 
 async def create_layout(
@@ -195,7 +199,10 @@ async def create_layout(
     roster = resources.environment.roster
     node_count = len(roster.get_member(resources.member).nodes)
     if (byte_count > limit_bytes or is_spread) and constraints.allows_pass("stages"):
-        count = choose_bucket_count(byte_count, node_count, admission.slot_count, bucket_bytes)
+        is_retained = any(permit.retention for permit in execution.held.permits.values())
+        count = choose_bucket_count(
+            byte_count, node_count, admission.slot_count, bucket_bytes, is_retained
+        )
         request = _create_stage_request(execution, fragment_bytes, limit_bytes, count, reuse)
         with suppress(InvalidContractError):  # Only the stages exceed the planner's limits.
             if (plan := await resources.engine.create_stage_plan(request)) is not None:
