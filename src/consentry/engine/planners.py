@@ -16,7 +16,7 @@ _CALL_COUNT_PER_REQUESTER_MIN = 8  # Admitted past that count, up to twice the c
 # CPU time, so that a pause or an overload does not make a contract invalid.
 _CPU_SECONDS_MAX = 20
 _QUICK_CPU_SECONDS_MAX = 0.2
-_PLAN_CPU_SECONDS = 0.04  # Of a typical call
+_START_CPU_SECONDS = 0.15
 _CHECK_INTERVAL_SECONDS = 0.05
 
 
@@ -26,7 +26,12 @@ class _SlowLaneFullError(Exception):
 
 class Planners:
     def __init__(self, create_worker: WorkerFactory, idle_timeout_seconds: float) -> None:
-        self._pool = ExclusivePool(create_worker, 2 * _WORKERS_PER_LANE, idle_timeout_seconds)
+        self._pool = ExclusivePool(
+            create_worker,
+            2 * _WORKERS_PER_LANE,
+            idle_timeout_seconds,
+            start_cpu_seconds=_START_CPU_SECONDS,
+        )
         self.quick_lane = PrioritySemaphore(_WORKERS_PER_LANE)
         self.slow_lane = PrioritySemaphore(_WORKERS_PER_LANE)
         self._call_counts: Counter[str] = Counter()  # By requester
@@ -66,7 +71,7 @@ class Planners:
     ) -> Any:
         await lane.acquire(priority)
         try:
-            async with self._pool.acquire(cpu_seconds=_PLAN_CPU_SECONDS) as worker:
+            async with self._pool.acquire() as worker:
                 initial_cpu_seconds = worker.get_cpu_seconds()
                 reply = worker.call(function, arguments, result_type)
                 try:

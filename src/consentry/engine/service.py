@@ -104,6 +104,7 @@ class WorkerEngine:
             "planners": self._planners.quick_lane,
             "slow_planners": self._planners.slow_lane,
             "scanners": self._scanners.pool.slots,
+            "small_tables": self._scanners.small_table_pool.slots,
             "bulk_scans": self._scanners.bulk_slots,
             "link": self._server.link,
             "workers": self._runner.pool.slots,
@@ -244,7 +245,7 @@ class WorkerEngine:
 
     async def _create_sender(self) -> Worker:
         self._spawner.check_sandbox()
-        self._scanners.pool.prestart()
+        self._scanners.small_table_pool.prestart()
         return self._configure_tls(await self._spawner.spawn("sender", is_concurrent=True))
 
     async def _create_receiver(self) -> Worker:

@@ -13,8 +13,8 @@ class Thresholds(Struct, frozen=True, kw_only=True):
     estimated_bytes_min: int = 4 << 20
     sample_row_count: int = 16_384
     sampled_output_bytes_min: int = 16 << 20
-    # Opening and decoding Parquet takes most of the time of a smaller table's scan.
-    decoded_table_stored_bytes_max: int = 4 << 20
+    # A scanner keeps the columns of a smaller table decoded.
+    decoded_table_stored_bytes_max: int = 48 << 20
     scan_task_cost: int = 96 << 20  # In bytes filtered: about 0.1 s
     # Below this, starting a second scanner takes longer than the scans.
     parallel_scan_cost_min: int = 16 << 20

@@ -148,7 +148,7 @@ class KeyIndexes:
 
 def _select_indexed_parts(parts: Sequence[PartFile]) -> list[PartFile]:
     thresholds = get_thresholds()
-    if sum(part.byte_count for part in parts) <= thresholds.decoded_table_stored_bytes_max:
+    if sum(part.byte_count for part in parts) < thresholds.estimated_bytes_min:
         return []
     row_count_min = thresholds.indexed_row_count_min
     return [p for p in parts if row_count_min <= (p.row_count or 0) <= INDEXED_ROW_COUNT_MAX]

@@ -12,9 +12,6 @@ from consentry.workers.handle import Worker
 
 _IDLE_RESIDENT_BYTES_MAX = 512 << 20
 _LARGE_IDLE_TIMEOUT_SECONDS = 20.0
-# What a new worker spends on page faults and empty caches. See journal/scan-processes.md.
-_START_CPU_SECONDS = 0.15
-_SHORT_CALL_CPU_SECONDS = 0.05
 _CALL_CPU_SECONDS_MIN = 0.0125
 _CHECK_INTERVAL_SECONDS = 0.05
 
@@ -39,13 +36,16 @@ class ExclusivePool:
         *,
         idle_bytes_max: int = _IDLE_RESIDENT_BYTES_MAX,
         is_preemptible: bool = False,
+        start_cpu_seconds: float = 0.0,
     ) -> None:
         """A worker with more than `idle_bytes_max` of resident memory is large.
 
-        With `is_preemptible`, a long call may end with `PreemptedError`.
+        With `is_preemptible`, a long call may end with `PreemptedError`. `start_cpu_seconds` is
+        what a new worker spends on page faults and empty caches (journal/scan-processes.md).
         """
         self._create_worker = create_worker
         self._idle_bytes_max = idle_bytes_max
+        self._start_cpu_seconds = start_cpu_seconds
         self._size_max = size_max
         self._idle_timeout_seconds = idle_timeout_seconds
         self.slots = PrioritySemaphore(size_max, exempt_count=2)
@@ -69,7 +69,7 @@ class ExclusivePool:
         self,
         memory_bytes: int = 0,
         priority: Priority | None = None,
-        cpu_seconds: float | None = None,
+        cpu_seconds: float = 0.0,
     ) -> AsyncIterator[Worker]:
         """Yield a worker for a call that has reserved `memory_bytes`.
 
@@ -78,11 +78,11 @@ class ExclusivePool:
 
         If the body fails or is cancelled, this returns only after the worker has exited.
         """
-        cpu_deadline = self._sum_cpu_seconds() + _START_CPU_SECONDS
-        cost = max((cpu_seconds or 0) / _CALL_CPU_SECONDS_MIN, 1)
+        cpu_deadline = self._sum_cpu_seconds() + self._start_cpu_seconds
+        cost = max(cpu_seconds / _CALL_CPU_SECONDS_MIN, 1)
         async with self._hold_slot(priority or Priority(), cost=cost):
             with self._reserve_memory(memory_bytes):
-                if cpu_seconds is not None and cpu_seconds < _SHORT_CALL_CPU_SECONDS:
+                if cpu_seconds < self._start_cpu_seconds / 3:
                     await self._wait_for_idle_worker(cpu_deadline)
                 worker = self._take_large_worker(memory_bytes) or await self._take_worker()
                 self._acquired[worker] = worker.get_cpu_seconds()

@@ -47,13 +47,15 @@ def test_endless_jobs_of_three_analysts_yield_to_a_fourth(run_scenario):
         await asyncio.gather(*endless_jobs, return_exceptions=True)
 
 
-def test_endless_scans_of_three_analysts_yield_to_a_fourth(run_scenario):
+@pytest.mark.parametrize("queue", ["scanners", "small_tables"])
+def test_endless_scans_of_three_analysts_yield_to_a_fourth(run_scenario, monkeypatch, queue):
+    monkeypatch.setattr("consentry.owner.scan.tasks.has_small_table", lambda _: queue != "scanners")
     scan = create_scan("SELECT range AS n FROM range(1000000000000000) WHERE hash(range) = 1")
 
     @run_scenario(thread_count=2)
     async def _(escrow, owner):
         write_numbers(owner)
-        slots = owner.engine.get_queues()["scanners"]
+        slots = owner.engine.get_queues()[queue]
         async with open_workspace(escrow) as workspace, asyncio.timeout(TIMEOUT_SECONDS):
             requests = [encode(replace(scan, requester=name)) for name in sorted(REQUESTERS * 2)]
             pulls = [asyncio.create_task(workspace.pull(owner.node, item)) for item in requests]

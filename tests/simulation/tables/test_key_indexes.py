@@ -20,9 +20,7 @@ ROWS = {"id": [7, 1, 2], "amount": [5, 6, 7]}
 
 @pytest.fixture(autouse=True)
 def index_small_parts():
-    override_thresholds(
-        decoded_table_stored_bytes_max=1, indexed_row_count_min=3, scan_cache_free_bytes_min=1
-    )
+    override_thresholds(estimated_bytes_min=1, indexed_row_count_min=3, scan_cache_free_bytes_min=1)
 
 
 async def request_indexes(machine, wait_seconds=1):

@@ -28,6 +28,12 @@ def paths(tmp_path_factory):
     return sorted(directory.iterdir())
 
 
+@pytest.fixture(autouse=True)
+def disable_column_cache(monkeypatch):
+    """As in the scanners of large tables."""
+    monkeypatch.setattr("consentry.owner.scan.sources.column_cache.bytes_max", 0)
+
+
 @pytest.fixture
 def statements(monkeypatch):
     """The SQL that DuckDB has parsed or run."""

@@ -26,11 +26,11 @@ class FakeWorker:
         self.is_alive = False
 
 
-def create_pool():
+def create_pool(start_cpu_seconds=0):
     async def create_worker():
         return FakeWorker()
 
-    return pools.ExclusivePool(create_worker, 2, 120, 10 * GIB)
+    return pools.ExclusivePool(create_worker, 2, 120, 10 * GIB, start_cpu_seconds=start_cpu_seconds)
 
 
 async def run_call(pool, memory_bytes, resident_bytes):
@@ -99,7 +99,7 @@ def test_short_calls_share_a_worker_until_their_backlog_costs_as_much_as_another
     cpu_seconds, expected_worker_count
 ):
     async def run_calls():
-        pool = create_pool()
+        pool = create_pool(0.15)
         workers = await asyncio.gather(*(run_short_call(pool, cpu_seconds) for _ in range(10)))
         assert len(set(workers)) == expected_worker_count
 
@@ -112,7 +112,7 @@ def test_short_calls_share_a_worker_until_their_backlog_costs_as_much_as_another
 )
 def test_short_call_gets_a_new_worker_if_the_holder_does_not_finish(cpu_seconds, is_busy):
     async def run_calls():
-        pool = create_pool()
+        pool = create_pool(0.15)
         async with pool.acquire() as holder, asyncio.timeout(10):
             call = asyncio.create_task(run_short_call(pool, 0))
             await asyncio.sleep(0)

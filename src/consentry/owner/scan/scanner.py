@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from consentry.model.errors import SpoolWriteError, UnavailableError
-from consentry.owner.scan import estimates
+from consentry.owner.scan import estimates, sources
 from consentry.owner.scan import evaluation as scans
 from consentry.streams.codec.segments import EncodedSegment
 from consentry.streams.spool import Spool
@@ -26,9 +26,10 @@ _spill_directory: str
 _segments: Iterator[tuple[int, EncodedSegment]] = iter(())
 
 
-def prepare(member: str, spill_directory: str, memory_bytes: int) -> None:
+def prepare(member: str, spill_directory: str, memory_bytes: int, cache_bytes: int) -> None:
     global _member, _spill_directory
     _member, _spill_directory = member, spill_directory
+    sources.column_cache.bytes_max = cache_bytes
     sandbox.restrict_writes(spill_directory)
     set_trim_threshold(_RETAINED_HEAP_BYTES)
     database.set_lossless_export(True)

@@ -16,7 +16,12 @@ from consentry.model.errors import (
 )
 from consentry.model.thresholds import get_thresholds
 from consentry.owner.scan.cache import ScanCache, compute_task_key
-from consentry.owner.scan.tasks import OUTPUT_COST_FACTOR, ScanTask, list_scan_tasks
+from consentry.owner.scan.tasks import (
+    OUTPUT_COST_FACTOR,
+    ScanTask,
+    has_small_table,
+    list_scan_tasks,
+)
 from consentry.runtime.preemption import PreemptedError
 from consentry.runtime.priority import Priority
 from consentry.workers.config import EngineConfig
@@ -32,6 +37,9 @@ from consentry.workers.spawner import Spawner
 from consentry.workers.supervisor import Activity, Supervisor, format_size
 
 _IDLE_BYTES_MAX = 640 << 20  # With the libraries. A new worker would fault the same pages in again
+_START_CPU_SECONDS = 0.15
+_CACHING_START_CPU_SECONDS = 1.0
+_COLUMN_CACHE_BYTES_MAX = 192 << 20
 _LONG_TASK_THREAD_COUNT = 4
 _COST_PER_CPU_SECOND = 1 << 30
 _EXPECTED_CPU_SECONDS_MAX = 1.0  # Bounds the wait of the other runs that are served out of order
@@ -52,10 +60,21 @@ class Scanners:
         create_pool = partial(
             ExclusivePool, idle_timeout_seconds=timeout_seconds, idle_bytes_max=_IDLE_BYTES_MAX
         )
-        self.pool = create_pool(self._create_worker, count, is_preemptible=True)
+        self.pool = create_pool(
+            self._create_worker, count, is_preemptible=True, start_cpu_seconds=_START_CPU_SECONDS
+        )
+        # Usually one worker, so that each column is decoded once.
+        self.small_table_pool = create_pool(
+            partial(self._create_worker, min(config.memory_bytes // 4, _COLUMN_CACHE_BYTES_MAX)),
+            count,
+            is_preemptible=True,
+            start_cpu_seconds=_CACHING_START_CPU_SECONDS,
+        )
         self.cache = ScanCache(config)
         # The kernel prefers small scans to these, including those of other nodes on the host.
-        self._bulk_pool = create_pool(self._create_bulk_worker, count)
+        self._bulk_pool = create_pool(
+            self._create_bulk_worker, count, start_cpu_seconds=_START_CPU_SECONDS
+        )
         self.bulk_slots = self._bulk_pool.slots
         self._member = member
         self._config = config
@@ -66,7 +85,8 @@ class Scanners:
         if sum(part.byte_count for part in scan.parts) < get_thresholds().estimated_bytes_min:
             return scan
         try:
-            async with self._acquire_worker(Priority(scan.requester)) as worker:
+            pool = self._get_pool(has_small_table(scan))
+            async with self._acquire_worker(pool, Priority(scan.requester)) as worker:
                 estimate = await worker.call(
                     "owner.scan.scanner:estimate_scan", (scan,), ScanEstimate
                 )
@@ -99,11 +119,9 @@ class Scanners:
             return None
         spec = replace(scan.spec, reduction=key_set)
         arguments = (replace(scan, spec=spec, parts=parts, estimate=None),)
-        is_bulk = source_bytes > _KEY_SOURCE_BYTES_MIN
+        pool = self._get_pool(has_small_table(scan), source_bytes > _KEY_SOURCE_BYTES_MIN)
         try:
-            async with self._acquire_worker(
-                Priority(scan.requester, cost), cost, is_bulk
-            ) as worker:
+            async with self._acquire_worker(pool, Priority(scan.requester, cost), cost) as worker:
                 (keys,) = await worker.call(
                     "owner.scan.scanner:collect_keys", arguments, tuple[JoinKeys | None]
                 )
@@ -127,8 +145,9 @@ class Scanners:
         worker.
         """
         key = compute_task_key(task, is_compressed)
+        pool = self._get_pool(task.has_small_table, is_bulk)
         while (data := await self.cache.open_output(key)) is None:
-            async with self._acquire_worker(priority, task.cost, is_bulk) as worker:
+            async with self._acquire_worker(pool, priority, task.cost) as worker:
                 if not self.cache.is_available(key, is_bulk):
                     output = await self._start_task(worker, task, key, is_bulk, is_compressed)
                     while not output.is_last:
@@ -170,16 +189,21 @@ class Scanners:
                 self.cache.add_output(key, task, output.data)
         return output
 
+    def _get_pool(self, is_small_table: bool, is_bulk: bool = False) -> ExclusivePool:
+        if is_bulk:
+            return self._bulk_pool
+        return self.small_table_pool if is_small_table else self.pool
+
     async def _count_rows(self, scan: Scan, priority: Priority) -> int:
-        async with self._acquire_worker(priority, priority.size) as worker:
+        pool = self._get_pool(has_small_table(scan))
+        async with self._acquire_worker(pool, priority, priority.size) as worker:
             return await worker.call("owner.scan.scanner:count_rows", (scan,), int)
 
     @contextlib.asynccontextmanager
     async def _acquire_worker(
-        self, priority: Priority, cost: float = 0, is_bulk: bool = False
+        self, pool: ExclusivePool, priority: Priority, cost: float = 0
     ) -> AsyncIterator[Worker]:
         """`cost` is that of the call, in bytes filtered."""
-        pool = self._bulk_pool if is_bulk else self.pool
         cpu_seconds = min(cost / _COST_PER_CPU_SECOND, _EXPECTED_CPU_SECONDS_MAX)
         async with contextlib.AsyncExitStack() as stack:
             stack.callback(self._limit_bulk_scans)
@@ -215,10 +239,10 @@ class Scanners:
         worker.move_to_background()
         return worker
 
-    async def _create_worker(self) -> Worker:
+    async def _create_worker(self, cache_bytes: int = 0) -> Worker:
         self._spawner.check_sandbox()
         worker = await self._spawner.spawn("scanner")
         directory = str(self._spawner.create_spill_directory(worker))
         # The other half is for what DuckDB does not account for, such as the exported batches.
-        arguments = (self._member, directory, self._config.scanner_memory_bytes // 2)
+        arguments = (self._member, directory, self._config.scanner_memory_bytes // 2, cache_bytes)
         return await self._spawner.prepare_worker(worker, "owner.scan.scanner:prepare", arguments)

@@ -23,6 +23,7 @@ class ScanTask:
     output_bytes: float
     is_cacheable: bool = False
     part_number: int | None = None  # For its segments
+    has_small_table: bool = False
 
     @property
     def is_long(self) -> bool:
@@ -49,7 +50,18 @@ class ScanTask:
 
 def list_scan_tasks(scans: Sequence[Scan]) -> list[ScanTask]:
     """Return tasks whose outputs, in order, are those of `scans`."""
-    return [task for index, scan in enumerate(scans) for task in _iter_numbered_tasks(index, scan)]
+    return [
+        dataclasses.replace(task, has_small_table=is_small)
+        for index, scan in enumerate(scans)
+        for is_small in [has_small_table(scan)]
+        for task in _iter_numbered_tasks(index, scan)
+    ]
+
+
+def has_small_table(scan: Scan) -> bool:
+    """Return whether a scanner may keep the table decoded. `scan` is of a whole part range."""
+    stored_bytes = scan.part_range_count * sum(part.byte_count for part in scan.parts)
+    return stored_bytes <= get_thresholds().decoded_table_stored_bytes_max
 
 
 def _iter_numbered_tasks(input_index: int, scan: Scan) -> Iterator[ScanTask]:
