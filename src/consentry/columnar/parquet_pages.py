@@ -5,6 +5,7 @@ Arrow. The numeric keys are the ids of fields in parquet.thrift.
 """
 
 import itertools
+from array import array
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
@@ -79,7 +80,11 @@ def decode_rows(column_format: ColumnFormat, pages: Sequence[Page]) -> pyarrow.A
     indexes = [
         start + i for page, start in zip(pages, starts, strict=False) for i in page.row_indexes
     ]
-    rows = reader.read_column(0).take(pyarrow.array(indexes, pyarrow.int64()))
+    # Built from a buffer, because `pyarrow.array` imports pandas.
+    buffers = [None, pyarrow.py_buffer(array("q", indexes))]
+    rows = reader.read_column(0).take(
+        pyarrow.Array.from_buffers(pyarrow.int64(), len(indexes), buffers)
+    )
     if pyarrow.types.is_dictionary(rows.type):
         rows = rows.cast(rows.type.value_type)
     return rows.combine_chunks()

@@ -1,5 +1,6 @@
 """Loads and exercises the workers' code in the fork server, so that workers start warm."""
 
+import codecs
 import importlib
 
 import pyarrow
@@ -27,6 +28,7 @@ FROM range(10) a JOIN range(10) b USING (range) WHERE a.range > $minimum GROUP B
 def warm_up() -> None:
     for module_name in _WORKER_MODULES:
         importlib.import_module(f"consentry.{module_name}")
+    codecs.lookup("idna")  # For the server name of a TLS handshake
     sandbox.get_library_paths()
     api.warm_up()
     register_file_system()

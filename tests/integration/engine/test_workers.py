@@ -17,6 +17,8 @@ from consentry.workers.fork_server import start_fork_server
 from consentry.workers.interface import Job
 from tests.support.engine import (
     create_member,
+    create_part_files,
+    describe_part,
     open_workspace,
     run_analysis,
     stage_job,
@@ -166,3 +168,13 @@ def test_sandbox_is_refused_if_it_would_expose_the_node_key(tmp_path, fork_serve
 
     with pytest.raises(UnavailableError, match="sandbox is unavailable"):
         uvloop.run(compute())
+
+
+def test_worker_that_builds_an_index_does_not_import_pandas(run_scenario, list_workers):
+    @run_scenario()
+    async def _(escrow, owner):
+        path = owner.write_part("SELECT range AS n FROM range(10)")
+        arguments = (create_part_files(path)[0], describe_part(path))
+        await owner.engine.run_task("workers.key_index:ensure_indexes", arguments, object)
+        (worker,) = list_workers("task")
+        assert not [item.path for item in worker.memory_maps() if "pandas/" in item.path]
