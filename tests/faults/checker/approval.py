@@ -47,7 +47,10 @@ def _check_release(history, record):
         record["table"],
         record["columns"],
     )
-    if record["kind"] in ("release", "estimate"):
+    if table == "attached.amounts":
+        senders, receivers = [analysis.requester], terms["escrows"]
+        is_declared = history.find_attached_run(analysis) is not None
+    elif record["kind"] in ("release", "estimate"):
         senders, receivers = terms["owners"], terms["escrows"]
         is_declared = table in template.columns and set(columns) <= set(template.columns[table])
         if dataset.is_key_proof(record) and terms["condition"] == "false_group_size":
@@ -90,6 +93,11 @@ def _check_fetches(history, analysis):
 
 def _check_release_records(analysis):
     logged = {(record["bank"], record["table"]) for record in analysis.releases}
+    if (
+        analysis.terms.get("attached_key")
+        and (analysis.requester, "attached.amounts") not in logged
+    ):
+        yield f"{analysis.key}: computed, but the release of its frame was not logged"
     for owner in analysis.terms["owners"]:
         for table in dataset.list_tables(analysis.terms["template"]):
             if (owner, table) not in logged:

@@ -39,6 +39,8 @@ def count_features(history):
             "with prunable parts": terms["template"] == "archive",
             "with a changing table": reads_cases(analysis),
             "with a new member": new_members & analysis.parties,
+            "with a partitioned result": analysis.partition_banks,
+            "with attachments": terms.get("attached_key"),
             "functions": terms["function"],
             "with conditions": terms["condition"],
             "with a further approver": terms["approvers"],

@@ -22,6 +22,7 @@ MARKER_PATTERN = "marker-[0-9a-f]{32}"
 FUNCTION_RULE = "function"  # Approves the function `add_nonce`, by its hash, for one purpose
 FUNCTION_PURPOSE = "fraud_2"
 SLOW_FUNCTION_SECONDS = 3
+ATTACHED_AMOUNTS = range(0, 3000, 3)
 JOIN_KEY_RULES = ("fraud_0", "fraud_1")  # Those with `allow_join_keys`
 
 
@@ -167,6 +168,12 @@ TEMPLATES = {
         name: Template(_CASES_SQL.format(", ".join(columns)), {"cases": columns})
         for name, columns in [("cases", _RETAINABLE_CASE_COLUMNS), ("wide_cases", _CASE_COLUMNS)]
     },
+    # Reads an earlier run of `rows`, and the frame `ATTACHED_AMOUNTS`
+    "attached": Template(
+        """SELECT r.* FROM attached.earlier r JOIN attached.amounts USING (amount)
+        WHERE amount >= $min_amount""",
+        {},
+    ),
     "endless": Template(
         """SELECT _owner AS owner, batch, count(*) AS match_count
         FROM alliance.payments, range(100000000000) AS numbers(n)
@@ -220,6 +227,11 @@ _database = duckdb.connect(config={"threads": 1, "async_threads": 0})
 
 def list_tables(template):
     return list(TEMPLATES[template].columns)
+
+
+def format_partitioned_query(sql, banks):
+    """Add the column `payee`, which assigns each row to one of `banks`."""
+    return f"SELECT *, {banks}[1 + amount % {len(banks)}] AS payee FROM ({sql})"
 
 
 def is_key_proof(record):
@@ -312,13 +324,13 @@ class PooledTables:
             self._database.execute(f"CREATE TABLE IF NOT EXISTS {table} AS {rows_sql} LIMIT 0")
             self._database.execute(f"INSERT INTO {table} {rows_sql}")
 
-    def compute_summary(self, template, min_amount, last_batches):
+    def compute_summary(self, template, min_amount, last_batches, outer_sql="{}"):
         """`last_batches` maps each owner to the last batch of its snapshot."""
-        key = template, min_amount, tuple(sorted(last_batches.items()))
+        key = template, min_amount, tuple(sorted(last_batches.items())), outer_sql
         if key not in self._summaries:
             in_snapshot = " OR ".join(f"_owner = '{b}' AND batch <= {n}" for b, n in key[2])
             owners = ", ".join(f"'{owner}'" for owner in last_batches)
-            sql = TEMPLATES[template].sql.format(step="step")
+            sql = outer_sql.format(TEMPLATES[template].sql.format(step="step"))
             for name in list_tables(template):
                 row_filter = in_snapshot if name == "payments" else f"_owner IN ({owners})"
                 sql = sql.replace(f"alliance.{name}", f"(FROM {name} WHERE {row_filter})")

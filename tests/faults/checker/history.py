@@ -47,8 +47,12 @@ class Analysis:
         return self.terms["recipient"] or self.requester
 
     @property
+    def partition_banks(self):
+        return self.terms.get("partition_banks", [])
+
+    @property
     def parties(self):
-        return {*self.approvers, *self.terms["escrows"], self.recipient}
+        return {*self.approvers, *self.terms["escrows"], self.recipient, *self.partition_banks}
 
     @property
     def rule(self):
@@ -185,9 +189,12 @@ class History:
         """Return the analyses that saved the steps that `analysis` reused; None if unknown."""
         return [self._by_step.get(step) for step in analysis.reused_steps]
 
+    def find_attached_run(self, analysis):
+        return self.analyses.get(analysis.terms.get("attached_key"))
+
     def list_lineage(self, analysis):
         """Return `analysis`, and every analysis that its result certainly derives from."""
-        lineage = [analysis]
+        lineage = [analysis, *filter(None, [self.find_attached_run(analysis)])]
         for item in lineage:  # Grows while it is traversed
             # An origin with releases of its own may have saved its step in another attempt.
             if item is analysis or not item.releases:
@@ -254,7 +261,7 @@ class History:
     def _is_omitted_escrow(self, analysis, revocation):
         """Return whether a later approval left out the revoked member, which had no other role."""
         bank, member, skew = revocation.bank, revocation.name, self.clock_skew_seconds
-        is_party = member in (*analysis.approvers, analysis.recipient)
+        is_party = member in (*analysis.approvers, analysis.recipient, *analysis.partition_banks)
         return (
             (revocation.kind == "escrow" or (revocation.kind == "counterparty" and not is_party))
             and member not in analysis.approved_escrows.get(bank, [member])

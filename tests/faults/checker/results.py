@@ -4,7 +4,7 @@ import math
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from tests.faults.checker.dataset import PooledTables
+from tests.faults.checker.dataset import ATTACHED_AMOUNTS, PooledTables, format_partitioned_query
 from tests.faults.checker.table_changes import check_case_result, check_table_changes, reads_cases
 from tests.faults.checker.verdict import Verdict
 
@@ -25,8 +25,8 @@ def check_results(history):
             verdict.violations.append(f"{key}: one idempotency key named several runs")
         finished = [status for status in statuses if status["state"] in ("ready", "refused")]
         outcomes = {(status["state"], status["reason"]) for status in finished}
-        results = [fetch["result"] for fetch in analysis.list_complete_fetches()]
-        if results:
+        fetches = analysis.list_complete_fetches()
+        if fetches:
             outcomes.add(("ready", None))
         if len(outcomes) > 1:
             verdict.violations.append(f"{key}: several outcomes: {sorted(map(str, outcomes))}")
@@ -42,15 +42,17 @@ def check_results(history):
         ).items():
             if len({record["details"]["snapshot_id"] for record in records}) > 1:
                 verdict.violations.append(f"{key}: {bank} released several snapshots of {table}")
-        if any(result != results[0] for result in results):
-            verdict.violations.append(f"{key}: fetches returned different results")
-        if results:
+        groups = history.group_entries(fetches, *(["bank"] if analysis.partition_banks else []))
+        source = history.find_attached_run(analysis) or analysis
+        for first, *others in groups.values():
+            if any(fetch["result"] != first["result"] for fetch in others):
+                verdict.violations.append(f"{key}: fetches returned different results")
             verdict.evidence["results compared with pooled DuckDB"] += 1
-            verdict.evidence["repeated fetches"] += len(results) - 1
-            runs.append((analysis, results[0], analysis.submitted_at, analysis.ready_at))
+            verdict.evidence["repeated fetches"] += len(others)
+            runs.append((analysis, first, source.submitted_at, source.ready_at))
         for fetch in analysis.list_complete_fetches(is_rerun=True):
             verdict.evidence["results of second runs"] += 1
-            runs.append((analysis, fetch["result"], analysis.reruns[0]["start"], fetch["end"]))
+            runs.append((analysis, fetch, analysis.reruns[0]["start"], fetch["end"]))
     with ThreadPoolExecutor(_THREAD_COUNT) as executor:
         check_result = partial(_check_result, history, pooled, loads_by_table)
         for violations in executor.map(lambda run: check_result(*run), runs):
@@ -71,13 +73,14 @@ def _check_failed_submissions(history, verdict):
                 verdict.violations.append(f"{key}: every submission failed, but a run exists")
 
 
-def _check_result(history, pooled, loads_by_table, analysis, result, start, end):
+def _check_result(history, pooled, loads_by_table, analysis, fetch, start, end):
+    result, source = fetch["result"], history.find_attached_run(analysis) or analysis
     if "error" in result:
         return [f"{analysis.key}: a complete response was unreadable: {result['error']}"]
     if reads_cases(analysis):
         return check_case_result(history, analysis, result, start, end)
     last_batches = {}
-    for owner in analysis.terms["owners"]:
+    for owner in source.terms["owners"]:
         loads = loads_by_table[owner, "payments"]
         confirmed = [e for e in loads if e["outcome"] == "ok" and e["end"] < start]
         lowest = max((entry["batch"] for entry in confirmed), default=0)
@@ -88,8 +91,13 @@ def _check_result(history, pooled, loads_by_table, analysis, result, start, end)
                 f"{analysis.key}: the snapshot of {owner} ends at batch {last_batches[owner]}; "
                 f"expected {lowest} to {highest}"
             ]
-    terms = analysis.terms
-    expected = pooled.compute_summary(terms["template"], terms["min_amount"], last_batches)
+    terms, sql = source.terms, "{}"
+    if source.partition_banks:
+        sql = format_partitioned_query(sql, source.partition_banks)
+        sql = f"FROM ({sql}) WHERE payee = '{fetch['bank']}'"
+    if source is not analysis:
+        sql = f"FROM ({sql}) WHERE amount % {ATTACHED_AMOUNTS.step} = 0"
+    expected = pooled.compute_summary(terms["template"], terms["min_amount"], last_batches, sql)
     if any(result[name] != expected[name] for name in ("row_count", "digest")):
         return [f"{analysis.key}: got {result}, but pooled DuckDB gives {expected}"]
     return []

@@ -20,6 +20,8 @@ DEFAULT_TERMS = {
     "is_saved": False,
     "reuse_purposes": [],  # If empty, only the contract's own purpose
     "retention_seconds": 900,
+    "partition_banks": [],  # The recipients of a partitioned result. The first is the requester
+    "attached_key": None,  # Of the analysis that the template `attached` reads
 }
 _VERBATIM_TERMS = ("purpose", "owners", "escrows", "approvers", "max_runs")
 
@@ -31,6 +33,7 @@ class Proposal:
     terms: dict
     run: object = None  # Set once a submit has succeeded
     has_second_run: bool = False
+    attachments: dict | None = None
 
     @property
     def approvers(self):
@@ -59,6 +62,11 @@ class Proposal:
         }
         if terms["recipient"]:
             contract["recipients"] = [f"{terms['recipient']}/analyst"]
+        if banks := terms["partition_banks"]:
+            contract["sql"] = dataset.format_partitioned_query(contract["sql"], banks)
+            contract |= {"recipients": banks, "deliver": {"partition_by": "payee"}}
+        if terms["attached_key"]:
+            del contract["approvers"]  # The gateway must add those of the attached run.
         if terms["is_saved"]:
             contract["reuse"] = {
                 "save": [terms["step"]],

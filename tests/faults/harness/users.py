@@ -98,10 +98,28 @@ class Users:
         proposal = self.proposals[key] = Proposal(key, bank, terms)
         return proposal
 
+    def create_attaching_proposal(self, origin):
+        """`origin` is a ready run of `rows`. Only one of its owners is listed again."""
+        terms, escrows = origin.terms, [origin.run.status.escrow]
+        proposal = self.create_proposal(
+            origin.bank,
+            terms["owners"][:1],
+            escrows,
+            "attached",
+            purpose=terms["purpose"],
+            approvers=origin.approvers,
+            attached_key=origin.key,
+        )
+        amounts = pyarrow.table({"amount": dataset.ATTACHED_AMOUNTS})
+        proposal.attachments = {"earlier": origin.run, "amounts": amounts}
+        return proposal
+
     def submit(self, proposal):
         with self._record_analyst_call("submit", proposal, terms=proposal.terms) as entry:
             analyst = self.connect(proposal.bank)
-            run = analyst.submit(proposal.create_contract(), proposal.key)
+            run = analyst.submit(
+                proposal.create_contract(), proposal.key, attachments=proposal.attachments
+            )
             proposal.run = proposal.run or run  # The first one has the latest status
             entry.update(_describe_status(run.status))
         return entry

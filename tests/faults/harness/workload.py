@@ -6,6 +6,7 @@ import threading
 import time
 from collections import deque
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from functools import partial
 
 from tests.faults.checker.dataset import FUNCTION_RULE
@@ -56,6 +57,7 @@ class Workload:
             self._start_task(self._admit_member, bank)
         self._start_actor("cases", 2, partial(self._start_task, self._read_cases))
         self._start_actor("analyses", 1 / self._rate, self._start_analysis)
+        self._start_actor("attachments", 4, partial(self._start_task, self._chain_runs))
         self._start_actor("refetches", 4 / self._rate, self._start_refetch)
         self._start_actor("contracts", 12 / self._rate, self._start_contract_revocation)
         self._start_actor("scopes", 3, partial(self._cycle_scope, scope_kinds))
@@ -142,6 +144,37 @@ class Workload:
         if (valid_seconds := proposal.terms["valid_seconds"]) == SHORT_VALIDITY_SECONDS:
             self._start_task(_call_later, valid_seconds, users.fetch, proposal, 5)
         users.fetch(proposal)
+
+    def _chain_runs(self, generator):
+        """Attach a run to another, and revoke the first while the second runs or downloads."""
+        users = self._users
+        bank, other, escrow, *owners = generator.sample(users.banks, 5)
+        banks = generator.choice([[], [bank, other], [bank, other, owners[0]]])
+        origin = users.create_proposal(bank, owners, [escrow], "rows", partition_banks=banks)
+        if not self._obtain_result(origin):
+            return
+        revoke = partial(self._revoke_contract, generator.choice(origin.approvers), origin)
+        derived, is_early = users.create_attaching_proposal(origin), generator.random() < 0.2
+        if is_early:
+            self._start_task(revoke, generator.uniform(0, 0.6))
+        # Each copy stands for the same run, as another recipient sees it.
+        views = [replace(origin, terms=origin.terms | {"recipient": name}) for name in banks[1:]]
+        views += [derived] if self._obtain_result(derived) else []
+        for view in views:
+            users.fetch(view)
+            node_index = generator.randrange(users.get_node_count(view.recipient))
+            self._start_task(users.download, view, node_index, partial(time.sleep, 0.1))
+        if not is_early and generator.random() < 0.7:
+            revoke(generator.uniform(0, 1))
+        self._probe_runs(views[::-1])
+
+    def _obtain_result(self, proposal):
+        users = self._users
+        return (
+            repeat_call(partial(users.submit, proposal), is_determinate)["outcome"] == "ok"
+            and users.wait_for_run(proposal).get("state") == "ready"
+            and users.fetch(proposal)["outcome"] == "ok"
+        )
 
     def _change_table(self, table, generator):
         """A cycle always ends, so that even a short run has every kind of change."""

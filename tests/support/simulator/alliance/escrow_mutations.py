@@ -126,7 +126,7 @@ MUTATIONS = {
         ],
         reuse_ignores_owners=[
             Edit(f"{_SOURCE}.has_tables", "set(self.owners) != set(contract.owners)", "False"),
-            Edit(f"{_SOURCE}.has_tables", "in self.owners if", "in contract.senders if"),
+            Edit(f"{_SOURCE}.has_tables", "in self.owners if", "in contract.owners if"),
             Edit(f"{_SOURCE}.iter_other_snapshots", "in self.owners if", "in pins if"),
         ],
         reuse_ignores_approvers=[
