@@ -1,5 +1,6 @@
 """P2: revocations against attachments and partitioned results."""
 
+import time
 from dataclasses import replace
 
 from tests.faults.scenarios import (
@@ -48,8 +49,9 @@ def test_revoking_an_origin_stops_the_release_of_a_frame(testbed, users):
     origin = submit_analysis(users, "rows")
     assert_delivered(users, origin)
     with hold_transfers(testbed, REQUESTER):
+        started_at = time.time()
         derived = submit_attaching_run(users, origin)
-        wait_for_transfer(testbed, REQUESTER)
+        wait_for_transfer(testbed, REQUESTER, started_at)
         acknowledged_at = revoke_origin(users, origin)
     assert_refused(users, derived)
     assert list_transfers(testbed, REQUESTER, acknowledged_at) == []

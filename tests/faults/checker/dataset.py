@@ -22,7 +22,7 @@ MARKER_PATTERN = "marker-[0-9a-f]{32}"
 FUNCTION_RULE = "function"  # Approves the function `add_nonce`, by its hash, for one purpose
 FUNCTION_PURPOSE = "fraud_2"
 SLOW_FUNCTION_SECONDS = 3
-ATTACHED_AMOUNTS = range(0, 3000, 3)
+ATTACHED_AMOUNTS = range(0, 300_000, 3)
 JOIN_KEY_RULES = ("fraud_0", "fraud_1")  # Those with `allow_join_keys`
 
 

@@ -26,7 +26,7 @@ def check_revocation(history):
                 if source is history.find_attached_run(analysis):
                     verdict.evidence["of results with a revoked attached run"] += 1
                 may_relay = fetch["start"] < revocation.acknowledged_at and _is_abandoned(
-                    history, revocation, fetch["bank"], analysis.contract_id
+                    history, revocation, fetch.get("bank", analysis.recipient), analysis.contract_id
                 )
                 if has_received_bytes(fetch) and not may_relay:
                     verdict.violations.append(

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.support.simulator.alliance.attachment_scenarios import ATTACHMENT_SCENARIOS
 from tests.support.simulator.alliance.flow_scenarios import FLOW_SCENARIOS
 from tests.support.simulator.alliance.lease_scenarios import LEASE_SCENARIOS
 from tests.support.simulator.alliance.mutations import MUTATIONS
@@ -36,6 +37,7 @@ def test_seed_replays_identically():
         *RETENTION_SCENARIOS,
         *STEP_SCENARIOS,
         *PURGE_SCENARIOS,
+        *ATTACHMENT_SCENARIOS,
     ],
 )
 def test_scenario_has_no_violation(scenario):

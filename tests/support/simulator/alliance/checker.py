@@ -15,7 +15,12 @@ from consentry.wire.consent import Approval, Permit
 from consentry.wire.contract import Contract
 from consentry.wire.records import ScopeRecord
 from tests.support.simulator.alliance.consents import NEVER, MemberConsents
-from tests.support.simulator.alliance.data import Derived, get_result_id, is_exact_cover
+from tests.support.simulator.alliance.data import (
+    Derived,
+    get_partition_index,
+    get_result_id,
+    is_exact_cover,
+)
 from tests.support.simulator.alliance.planner import create_plan, list_releasable_specs
 
 
@@ -124,6 +129,19 @@ class Checker:
             self._check_logged(owner, attempt_id, flow)
         self._check_run_limit(contract_id, attempt.run_id)
 
+    def observe_frame(self, stream):
+        """An attached frame leaves the requester's member."""
+        member, peer, attempt = stream.sender.node.member, stream.peer, stream.attempt
+        contract, flow = self.contracts[attempt.contract_id], f"a frame of {member} to {peer}"
+        for contract_id in (attempt.contract_id, *(r.contract_id for r in contract.attached_runs)):
+            self._check_unrevoked(contract_id, peer.member, flow, {})
+        if not stream.has_released:
+            is_declared = member == contract.requester and contract.attached_frames
+            self._require(is_declared, "P1", f"{flow} is not a flow of the contract")
+            start_step = self._check_permits(attempt, peer, flow)
+            self._check_approved(attempt.contract_id, peer.member, start_step, flow)
+            self._check_logged(member, attempt.attempt_id, flow)
+
     def observe_key_release(self, stream, keys):
         """A pull's request, with join keys, leaves the escrow."""
         holder, owner, attempt = stream.peer, stream.sender.node.member, stream.attempt
@@ -211,8 +229,12 @@ class Checker:
         contract, escrow = self.contracts[derived.contract_id], machine.node.member
         flow = f"computation of {derived.run_id}"
         self._check_permits(attempt, machine.node, flow)
-        self.check_complete(derived, flow, [item.table for item in contract.computation.tables])
-        self._check_unpurged(derived.slices, start_step, flow)
+        self.check_complete(
+            derived,
+            flow,
+            [item.table for item in contract.computation.tables if item.owner != "attached"],
+        )
+        self._check_unpurged(derived.slices + derived.attached_slices, start_step, flow)
         is_reduced = any(item.is_matched for item in derived.slices)
         self._world.counts["computations on matching rows"] += is_reduced
         is_exact = not (is_reduced and self.has_foreign_reference)
@@ -237,10 +259,15 @@ class Checker:
             age = self._signing_times[derived.contract_id] - source.created_at - clock_range
             self._require(age < retention_seconds, "reuse", f"{flow} exceeds a step's retention")
         for origin in map(self.contracts.get, derived.origin_ids):
+            purposes, recipients = (origin.purpose,), origin.recipients
+            if not contract.attached_runs:
+                purposes, recipients = origin.reuse.purposes, origin.reuse.recipients
+            elif origin.deliver:
+                recipients = [contract.requester]
             is_admitted = (
                 set(origin.approvers) <= set(contract.approvers)
-                and contract.purpose in origin.reuse.purposes
-                and all(_includes(origin.reuse.recipients, name) for name in contract.recipients)
+                and contract.purpose in purposes
+                and all(_includes(recipients, name) for name in contract.recipients)
             )
             self._require(is_admitted, "reuse", f"{flow} is outside the terms of an origin")
 
@@ -279,6 +306,9 @@ class Checker:
         result_id = get_result_id(response.data)
         derived = self._world.derived[result_id]
         contract, flow = self.contracts[derived.contract_id], f"result chunk to {caller}"
+        index, members = get_partition_index(response.data), contract.recipient_members
+        is_own = not contract.deliver or (index is not None and members[index] == caller.member)
+        self._require(is_own, "P1", f"{flow} has rows of another member")
         if response.stream_key not in self._deliveries:
             attempt = request.permit_set.attempt
             self._deliveries[response.stream_key] = attempt.attempt_id

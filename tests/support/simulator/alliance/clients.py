@@ -76,7 +76,12 @@ class ClientConnection:
             return None
         result_id = get_result_id(self._chunks[0])
         expected = [create_chunk(result_id, index) for index in range(RESULT_CHUNK_COUNT)]
-        world.require(self._chunks == expected, "P4", f"a fetch returned {self._chunks}")
+        world.require(
+            all(map(bytes.startswith, self._chunks, expected))
+            and len(self._chunks) == len(expected),
+            "P4",
+            f"a fetch returned {self._chunks}",
+        )
         return result_id
 
     def _send_receipt(self):

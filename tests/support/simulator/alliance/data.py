@@ -6,6 +6,7 @@ from consentry.wire.contract import Function
 
 TABLES = ("transactions", "accounts")
 RESULT_CHUNK_COUNT = 3
+FRAME_ID = "frame"
 FAILING_FUNCTION = Function("fail", "def fail(context): raise ValueError")
 
 
@@ -53,6 +54,7 @@ class Derived:
     row_count: int
     created_at: float | None = None  # The loop time at which it was stored
     created_step: int = 0  # Join keys only
+    attached_slices: tuple[Slice, ...] = ()  # Those behind the attached runs
 
 
 def select_bucket(slices, function, bucket, bucket_count):
@@ -70,8 +72,13 @@ def is_exact_cover(slices, snapshot_id):
     return [(s.snapshot_id, s.index, s.count, s.hash_share) for s in sorted(slices)] == expected
 
 
-def create_chunk(result_id, chunk_index):
-    return f"{result_id}/{chunk_index}".encode()
+def create_chunk(result_id, chunk_index, partition=None):
+    """A partition's offset is the index of its member among the recipients."""
+    return f"{result_id}/{chunk_index}/{partition.offset if partition else ''}".encode()
+
+
+def get_partition_index(chunk):
+    return int(text) if (text := chunk.rpartition(b"/")[2]) else None
 
 
 def get_result_id(chunk):

@@ -18,7 +18,7 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.policy import preconditions
-from consentry.wire.storage import Blob
+from consentry.wire.storage import Blob, ResultPartition
 from consentry.workers.interface import (
     JobOutput,
     JoinKeys,
@@ -56,6 +56,7 @@ class FakeWorkspace:
         self.streams = []
         self._parts = {}  # Lists of `Rows`, by part id
         self._is_closed = False
+        self._attached = []  # The results that the attempt has read
 
     async def pull(self, node, request, input_count=1, is_large=False, stalled=None):
         self._verify_open()
@@ -110,6 +111,11 @@ class FakeWorkspace:
         """The task of bucket 0 accounts for the rows of a broadcast."""
         self._verify_open()
         world, stage, attempt = self._world, job.task, self.attempt
+        if job.attached is not None:
+            self._attached += [
+                world.derived[blob.blob_id] for blob in [job.attached.result] if blob
+            ]
+            return TaskResult({}, {})
         check_engine_version(self.machine, task.engine_version)
         world.report_event("task", self.machine)
         inputs = {
@@ -153,9 +159,17 @@ class FakeWorkspace:
 
     def _derive(self, attempt, inputs, row_count):
         slices = tuple(item for rows in inputs for item in rows.slices)
-        sources = self._list_sources(inputs)
+        sources = [*self._list_sources(inputs), *self._attached]
+        attached = tuple(item for s in self._attached for item in s.slices + s.attached_slices)
         origin_ids = dict.fromkeys(key for s in sources for key in (*s.origin_ids, s.contract_id))
-        return Derived(attempt.contract_id, attempt.run_id, slices, tuple(origin_ids), row_count)
+        return Derived(
+            attempt.contract_id,
+            attempt.run_id,
+            slices,
+            tuple(origin_ids),
+            row_count,
+            attached_slices=attached,
+        )
 
     def _write_piece(self, job, derived):
         byte_count = math.ceil(sum(_get_bytes(self._world, item) for item in derived.slices))
@@ -213,7 +227,9 @@ class FakeWorkspace:
         for item in world.step_pieces.values():  # A step's retention starts when its run ends
             if item.derived.run_id == derived.run_id:
                 item.derived = replace(item.derived, created_at=world.loop.now)
-        return JobOutput(self._store(derived), row_count, steps)
+        members = partitioning.members if (partitioning := job.result_check.partitioning) else ()
+        partitions = {member: ResultPartition(index, 1) for index, member in enumerate(members)}
+        return JobOutput(self._store(derived), row_count, steps, partitions)
 
     async def close(self):
         await self.stop()
@@ -313,6 +329,10 @@ class FakeEngine:
         world.checker.observe_own_keys(list_slices(scan))
         return None if world.random.random() < 0.1 else JoinKeys(b"[]", 0)
 
+    async def run_task(self, function, arguments, result_type):
+        assert function.endswith(":describe_result")
+        return planner.COLUMNS
+
     def serve_streams(self, handler):
         self.handler = handler
 
@@ -336,4 +356,6 @@ class FakeEngine:
     async def read_result(self, result, chunk_index, partition=None):
         self._machine.world.report_event("read", self._machine)
         await self._machine.world.sleep_in_worker()
-        return create_chunk(result.blob_id, chunk_index), chunk_index >= RESULT_CHUNK_COUNT - 1
+        return create_chunk(
+            result.blob_id, chunk_index, partition
+        ), chunk_index >= RESULT_CHUNK_COUNT - 1

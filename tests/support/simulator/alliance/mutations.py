@@ -4,6 +4,7 @@ Where two checks enforce the same rule, the entry removes both.
 """
 
 from tests.support.simulator.alliance import (
+    attachment_scenarios,
     delegation,
     escrow_mutations,
     lease_scenarios,
@@ -38,6 +39,7 @@ MUTATIONS = {
     **escrow_mutations.MUTATIONS,
     **lease_scenarios.MUTATIONS,
     **purge_scenarios.MUTATIONS,
+    **attachment_scenarios.MUTATIONS,
     **restore_scenarios.MUTATIONS,
     **retention_scenarios.MUTATIONS,
     **step_scenarios.MUTATIONS,

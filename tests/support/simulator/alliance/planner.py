@@ -28,6 +28,7 @@ from consentry.model.encoding import compute_digest
 from tests.support.task_graphs import create_stage
 
 COLUMNS = (Column("account_id", "BIGINT"),)
+_RESULT_COLUMNS = (Column("account_id", "VARCHAR"),)  # A result can be partitioned by it
 _KEY = ScanExpression("key", "BIGINT", ("account_id",), is_column=True)
 _SPEC = ScanSpec("accounts", (Output(COLUMNS[0]),), ("account_id",))
 _KEY_FLOW = KeyFlow(
@@ -58,7 +59,10 @@ def get_row_count(plan):
 
 
 def find_tables(queries):
-    return [(None, table) for _, sql in queries for table in re.findall(r"alliance\.(\w+)", sql)]
+    names = (
+        name for _, sql in queries for name in re.findall(r"(?:alliance|(attached))\.(\w+)", sql)
+    )
+    return [(owner or None, table) for owner, table in names]
 
 
 @cache
@@ -67,11 +71,11 @@ def create_plan(request):
     tables = tuple(find_tables(request.queries))
     return Plan(
         tuple(
-            Fragment(f"_fragment_{index}", None, replace(_SPEC, table=table))
-            for index, (_, table) in enumerate(tables)
+            Fragment(f"_fragment_{index}", owner, replace(_SPEC, table=table))
+            for index, (owner, table) in enumerate(tables)
         ),
-        tuple(Query(name, sql, COLUMNS) for name, sql in request.queries),
-        tuple(ColumnUsage(None, table, "account_id", ("output",)) for _, table in tables),
+        tuple(Query(name, sql, _RESULT_COLUMNS) for name, sql in request.queries),
+        tuple(ColumnUsage(*key, "account_id", ("output",)) for key in tables),
         tuple(Step("_step_0", label, "", COLUMNS, tables, b"") for label in request.saved_steps),
         key_flows=(_KEY_FLOW,) if request.shared_join_keys else (),
         local_joins=_LOCAL_JOINS.get(request.queries[0][1].rpartition(" ")[2], ()),

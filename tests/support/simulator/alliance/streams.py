@@ -5,7 +5,7 @@ from dataclasses import replace
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from consentry.consent.messages import REQUEST_NONCE, EncryptedRequest, ReleaseRequest
+from consentry.consent.messages import REQUEST_NONCE, EncryptedRequest, FrameRequest, ReleaseRequest
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import ConflictError, ConsentryError, UnavailableError
 from consentry.wire.records import PermitSet
@@ -51,6 +51,7 @@ class Stream:
             "FetchStepPieces",
             "FetchExtents",
         )
+        self.is_frame = decode(request, dict)["type"] == "FrameRequest"
         self.peer = receiver.node
         self.byte_count = 0
         self.start_step, self.start_time = world.loop.step_count, world.loop.now
@@ -68,13 +69,15 @@ class Stream:
     @property
     def is_disclosure(self):
         """Whether the request shows a bucket count, or the outcome of a key check."""
-        if self.is_exchange:
+        if self.is_exchange or self.is_frame:
             return False
         request = decode(self.request, ReleaseRequest)
         return request.buckets is not None or any(item.is_matched for item in request.inputs)
 
     @property
     def attempt(self):
+        if self.is_frame:
+            return decode(self.request, FrameRequest).permit_set.attempt
         return decode(decode(self.request, ReleaseRequest).permit_set, PermitSet).attempt
 
     def reset(self):
@@ -112,6 +115,10 @@ class Stream:
     async def send_parts(self, groups):
         self.world.report_event("exchange", self.sender, self.receiver)
         await self._send_outcome((groups, ()))
+
+    async def send_file(self, path, priority):
+        self.world.report_event("frame", self.sender, self.receiver)
+        await self._send_outcome(([[]], ()))
 
     async def _send_inputs(self):
         attempt = self.attempt
@@ -161,7 +168,11 @@ class Stream:
 
     def _accept(self, engine, is_intact):
         if is_intact:
-            for item in () if self.is_exchange else decode(self.request, ReleaseRequest).inputs:
+            for item in (
+                ()
+                if self.is_exchange or self.is_frame
+                else decode(self.request, ReleaseRequest).inputs
+            ):
                 if item.is_matched or item.fragment_name.endswith("_keys"):
                     self.world.checker.observe_key_check(self)
                 if item.keys is not None:
@@ -188,6 +199,9 @@ class Stream:
     def _release(self, departed, is_intact):
         if is_intact and self.is_exchange:
             self.world.checker.observe_exchange(self)
+        elif is_intact and self.is_frame:
+            self.world.checker.observe_frame(self)
+            self.has_released = True
         elif is_intact:
             self.world.checker.observe_release(self)
             self.world.retention_checker.observe_release(self)
