@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the committed HEAD outside the checkout, from a built wheel and from a git URL, without
-# extras, and runs `consentry demo` from each installation.
+# extras, and runs `consentry demo` from each installation, and the tutorials from the wheel.
 #
 # Usage: tests/installation/check.sh [PYTHON]
 #
@@ -28,9 +28,11 @@ run_demo() {
 git clone --quiet "$repository" clone
 "$python" -m venv from_wheel
 from_wheel/bin/pip wheel --quiet --no-deps --wheel-dir dist ./clone
+cp clone/docs/tutorials/*.md clone/tests/installation/run_tutorials.py .
 rm -rf clone
 from_wheel/bin/pip install --quiet dist/consentry-*.whl
 run_demo from_wheel
+from_wheel/bin/python run_tutorials.py ./*.md
 
 "$python" -m venv from_git
 from_git/bin/pip install --quiet "git+file://$repository"
