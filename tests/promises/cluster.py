@@ -1,4 +1,4 @@
-"""Starts real nodes, and kills, stops, pauses, erases and partitions them."""
+"""Starts real nodes, injects faults into them, and rotates and revokes their keys."""
 
 import ctypes
 import os
@@ -9,16 +9,20 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from urllib.parse import urlsplit
 
 from consentry.devtools.alliance import LocalAlliance
-from consentry.devtools.layout import read_cluster_file
+from consentry.devtools.layout import get_identity_path, get_member_path, read_cluster_file
 from consentry.devtools.preparation import AllianceOptions, prepare_alliance, replace_lost_directory
 from tests.promises.model import BANKS
 from tests.support.alliances import wait_until
 from tests.support.thresholds import LOW_THRESHOLDS
 
 NODE_COUNT = 3  # Per bank
+SINGLE_NODE_FAULT_KINDS = ["erase", "rotate", "revoke"]
+_COMMAND = Path(sys.executable).with_name("consentry")
+_PENDING_EXIT_CODE = 4
 _CLONE_NEWNET = 0x40000000
 _FIRST_GROUP_ID = 61_000
 _LIMITS = {"memory_bytes": 1 << 30, "thread_count": 1, "job_count": 3, "partition_bytes": 200_000}
@@ -54,7 +58,12 @@ class Cluster(LocalAlliance):
     @contextmanager
     def inject_fault(self, kind, node_ids):
         """Keep the fault `kind` on the (bank, index) nodes until the context exits."""
-        if kind == "partition":
+        bank, index = node_ids[0]
+        if kind == "rotate":
+            self._change_keys(bank, "rotate-keys")
+        elif kind == "revoke":  # The node keeps running, as a stolen one would.
+            self._change_keys(bank, "revoke-node", str(index))
+        elif kind == "partition":
             assert kind in self.fault_kinds, "a partition needs has_partitions=True"
             rules = "".join(map(self._format_drop_rules, node_ids))
             chain = f"chain output {{\ntype filter hook output priority 0\n{rules}}}"
@@ -74,13 +83,36 @@ class Cluster(LocalAlliance):
             elif kind == "pause":
                 for node_id in node_ids:
                     self.resume_node(*node_id)
-            else:
-                for node_id in node_ids if kind == "erase" else ():
+            elif kind != "rotate":
+                for node_id in node_ids if kind in ("erase", "revoke") else ():
+                    self.kill_node(*node_id)
                     node = self.get_node(*node_id)
                     shutil.rmtree(node.data_directory)
                     replace_lost_directory(self.directory, read_cluster_file(self.directory), node)
                     self._write_settings(node)
                 self._start_processes(node_ids)
+
+    def _change_keys(self, bank, command, *arguments):
+        """The command needs a member directory, which a local alliance lacks."""
+        paths = {
+            "identity.json": get_identity_path(self.directory, bank),
+            "member.json": get_member_path(self.directory, bank),
+        }
+        with TemporaryDirectory(dir=self.directory) as directory:
+            for name, path in paths.items():
+                shutil.copy(path, Path(directory, name))
+            options = [
+                "--yes",
+                "--timeout",
+                "10",
+                "--profile",
+                self.get_profile_path(bank, "admin"),
+            ]
+            command = [_COMMAND, "member", command, directory, *arguments, *options]
+            process = subprocess.run(command, capture_output=True, text=True, check=False)
+            assert process.returncode in (0, _PENDING_EXIT_CODE), process.stderr
+            for name, path in paths.items():
+                shutil.copy(Path(directory, name), path)
 
     def _write_settings(self, node):
         with Path(node.data_directory, "node.toml").open("a") as file:
@@ -92,7 +124,7 @@ class Cluster(LocalAlliance):
         def start_process(node_id):
             # The packet filter identifies a node's outgoing connections by its group id.
             group_id = _get_group_id(*node_id) if "partition" in self.fault_kinds else os.getgid()
-            command = [Path(sys.executable).with_name("consentry"), "cluster", "start-node"]
+            command = [_COMMAND, "cluster", "start-node"]
             command += map(str, [self.directory, *node_id])
             subprocess.run(command, check=True, group=group_id, stdout=subprocess.DEVNULL)
 

@@ -14,7 +14,7 @@ import msgspec
 import consentry
 from consentry.model.errors import UnavailableError
 from tests.promises import model
-from tests.promises.cluster import NODE_COUNT
+from tests.promises.cluster import NODE_COUNT, SINGLE_NODE_FAULT_KINDS
 from tests.promises.model import BANKS
 
 _TIMEOUT_SECONDS = 90
@@ -284,7 +284,9 @@ class Workload:
 
     def _inject_fault(self, random):
         bank, node_count = random.choice(BANKS), random.choice([1, 1, 1, 2, 3])
-        kind = random.choice(self._cluster.fault_kinds + ["erase"] * (node_count == 1))
+        kind = random.choice(
+            self._cluster.fault_kinds + SINGLE_NODE_FAULT_KINDS * (node_count == 1)
+        )
         indexes = random.sample(range(NODE_COUNT), node_count)
         with self._record_fault(kind, [(bank, index) for index in indexes]):
             time.sleep(random.uniform(0.5, 6))
