@@ -337,6 +337,13 @@ class CheckMajority(Request[None], frozen=True):
     required_members: Annotated[tuple[str, ...], Meta(max_length=NAME_COUNT_MAX)] = ()
 
 
+class ReportAttempts(Request[None], frozen=True):
+    """A holder's heartbeat. The issuer then need not probe it for these live attempts."""
+
+    tag = "ReportAttempts"
+    attempt_ids: _AttemptIds
+
+
 class Ping(Request[None], frozen=True):
     """Succeeds if the node has recovered and serves requests."""
 

@@ -23,6 +23,7 @@ _PEER_TIMEOUT_SECONDS = 0.5
 # An offer counts as a job for this long, so that drivers who probe at once see each other.
 _OFFER_SECONDS = 1.0
 _OFFER_COUNT_MAX = 1024
+_REFRESH_SECONDS = 2.0  # Each probe of a loaded node refreshes the loads too.
 # A node keeps the runs that can share its saved steps up to this many jobs per worker.
 _SHARING_JOBS_PER_WORKER = 4
 # A machine may be saturated only by its load average of the last minute. In a burst, the queues of
@@ -59,7 +60,7 @@ class LoadReports:
     async def _refresh_loads(self) -> None:
         """Ping the other nodes until they report no job, so that no stale load remains."""
         while True:
-            await asyncio.sleep(_OFFER_SECONDS / 2)
+            await asyncio.sleep(_REFRESH_SECONDS)
             if not any(self._get_loads().values()):
                 return
 

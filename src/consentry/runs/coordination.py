@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections import Counter, defaultdict
+from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import ClassVar
@@ -371,13 +372,28 @@ class Coordinator:
                 for runs in self._open_runs.collect_lasting_runs()
                 if not runs.keys() <= self._active.keys()
             ]
-            nodes = sorted({node for _, predecessors in orders for node in predecessors})
-            answers = await asyncio.gather(*map(self._is_serving, nodes))
-            serving = {node for node, answer in zip(nodes, answers, strict=True) if answer}
+            serving = await self._find_serving_nodes([nodes for _, nodes in orders])
             for runs, predecessors in orders:
                 if serving.isdisjoint(predecessors):
                     for run in list(runs.values()):
                         self.drive_run(run)
+
+    async def _find_serving_nodes(self, orders: Sequence[Sequence[NodeId]]) -> set[NodeId]:
+        """Return a serving node of each of `orders` that has one, usually after a single ping."""
+        transport = self._resources.transport
+        pings: dict[NodeId, asyncio.Task[bool]] = {}
+
+        async def verify_serving(node: NodeId) -> NodeId:
+            if node not in pings:
+                pings[node] = self._resources.tasks.start(self._is_serving(node))
+            if not await asyncio.shield(pings[node]):
+                raise UnavailableError(f"{node} does not serve")
+            return node
+
+        # The last one of each order is the node before this one.
+        searches = (hedge(transport, nodes[::-1], verify_serving) for nodes in orders)
+        outcomes = await asyncio.gather(*searches, return_exceptions=True)
+        return {outcome for outcome in outcomes if isinstance(outcome, NodeId)}
 
     def _request_takeovers(self) -> None:
         """Offer stalled runs to other nodes, which would otherwise see only a healthy driver."""

@@ -38,7 +38,7 @@ class Router:
         return all(self._is_rule_approval.get(member, True) for member in members)
 
     def report_load(self) -> None:
-        """Spread over the nodes of every member for a while, since many runs are in progress."""
+        """Spread over the hosts of every member for a while, since many runs are in progress."""
         self._loaded_until = asyncio.get_running_loop().time() + _SPREAD_SECONDS
 
     def report_busy(self, member: str) -> None:
@@ -62,6 +62,13 @@ class Router:
         transport = self._resources.transport
         if member == self._resources.member:
             return transport.rank_nodes(member)
-        spread_until = max(self._busy_until.get(member, 0.0), self._loaded_until)
-        is_spread = spread_until > asyncio.get_running_loop().time()
+        now = asyncio.get_running_loop().time()
+        is_spread = self._busy_until.get(member, 0.0) > now or (
+            self._loaded_until > now and self._has_several_hosts(member)
+        )
         return transport.rank_nodes(member, affinity if is_spread else _APPROVER_AFFINITY)
+
+    def _has_several_hosts(self, member: str) -> bool:
+        """Nodes that share a host add no core or link, only an event loop."""
+        nodes = self._resources.environment.roster.get_member(member).nodes
+        return len({node.peer_address.rpartition(":")[0] for node in nodes}) > 1

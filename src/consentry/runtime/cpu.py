@@ -17,6 +17,7 @@ _CPU_WINDOW_SECONDS = 0.25
 _BUSY_CPU_SHARE = 0.7
 _TICK_SECONDS = 0.025
 _LATE_SECONDS = 0.05
+_PUNCTUAL_INTERVAL_SECONDS = 0.3  # After a punctual tick, since each wakes the process
 _TICK_COUNT = 5
 _LATE_TICK_COUNT_MIN = 4  # Of the last `_TICK_COUNT`, so that one pause does not count
 _SATURATED_THREADS_PER_CORE = 1.5
@@ -76,6 +77,7 @@ class SchedulingMeter:
         self._suspended = _LateTicks()
         self._statistics = io.FileIO("/proc/thread-self/schedstat")
         self._timer: asyncio.TimerHandle | None = None
+        self._next_tick_time = 0.0
 
     def close(self) -> None:
         if self._timer is not None:
@@ -83,12 +85,13 @@ class SchedulingMeter:
         self._statistics.close()
 
     def get_health(self) -> Health:
-        """Return the latest verdict. Each call starts a tick, and ticks repeat while they are late.
+        """Return the latest verdict. A call may start a tick, and ticks repeat while they are late.
 
         A process that waits for a core is busy. One that is repeatedly not even runnable is
         impaired, as on a throttled or swapping machine.
         """
-        if self._timer is None and not self._statistics.closed:
+        is_due = self._timer is None and monotonic() >= self._next_tick_time
+        if is_due and not self._statistics.closed:
             self._start_tick()
         if self._suspended.is_set:
             return Health.IMPAIRED
@@ -111,3 +114,5 @@ class SchedulingMeter:
             _logger.warning("the node is repeatedly suspended, and asks callers to use others")
         if any(self._delayed.are_late):
             self._start_tick()
+        else:
+            self._next_tick_time = monotonic() + _PUNCTUAL_INTERVAL_SECONDS

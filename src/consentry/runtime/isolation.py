@@ -38,6 +38,8 @@ class IsolationDetector:
         is_doubtful = was_isolated or self._silences.has_recent_silence(now)
         if not is_doubtful or len(witnesses := self._list_witnesses()) < 2:
             return
+        if not (was_isolated or witnesses[0].is_late()):  # The most recently heard one suffices.
+            witnesses = witnesses[:1]
         verdicts = [
             item.measure_silence() > _CHECK_INTERVAL_SECONDS
             if was_isolated

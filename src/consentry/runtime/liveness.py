@@ -115,11 +115,16 @@ class FailureDetector:
     def measure_silence(self) -> float:
         """Return for how long a ping is overdue. Sends one unless the peer was just heard."""
         now = monotonic()
-        if now - max(self._receive_time, self._failure_time) > _RECOVERY_PROBE_INTERVAL_SECONDS:
+        interval = _RECOVERY_PROBE_INTERVAL_SECONDS + self._get_slack(now) - MIN_SLACK_SECONDS
+        if now - max(self._receive_time, self._failure_time) > interval:
             self._ensure_ping()
         if self._ping_time is None:
             return 0.0
         return now - max(self._ping_time, self._receive_time) - self._round_trip_seconds
+
+    def is_late(self) -> bool:
+        """Return whether a ping is more overdue than recent pongs. It may send one."""
+        return self.measure_silence() > (self._get_slack(monotonic()) - MIN_SLACK_SECONDS) / 2
 
     def is_unreachable(self, extra_seconds: float) -> bool:
         """Many silences do not lengthen this timeout: they are what it has to recognize."""
@@ -191,7 +196,7 @@ class FailureDetector:
         interval = max(interval, _PING_INTERVAL_SECONDS_MIN)
         # Under load the timeout grows, and pings at a fixed rate would add to that load.
         added_slack = self._get_scaled_slack(now) - MIN_SLACK_SECONDS
-        interval = min(interval, _PING_INTERVAL_SECONDS_MAX) + added_slack
+        interval = min(interval, _PING_INTERVAL_SECONDS_MAX) + 2 * added_slack
         # A first ping waits too, or every call on an otherwise idle connection would cause one.
         # The oldest watch counts, so that new ones cannot postpone it.
         first_delay = min(added_slack - _LIGHT_LOAD_SLACK_SECONDS, _PING_INTERVAL_SECONDS_MAX)

@@ -166,7 +166,7 @@ class TlsTransport:
 
     def are_unreachable(self, nodes: Sequence[NodeId], extra_seconds: float = 0.0) -> bool:
         try:
-            if self._node in nodes or self._get_link(nodes[0]).detector.measure_silence() <= 0:
+            if self._node in nodes or not self._get_link(nodes[0]).detector.is_late():
                 return False
             detectors = [self._get_link(node).detector for node in nodes]
         except UnavailableError:  # A call reports the cause.

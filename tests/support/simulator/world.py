@@ -21,7 +21,8 @@ def get_member_key(member):
 
 
 def _create_member(name, node_count):
-    return MemberInfo(name, "", get_member_key(name), (NodeAddress("", ""),) * node_count)
+    addresses = tuple(NodeAddress(f"{name}-{index}:1", "") for index in range(node_count))
+    return MemberInfo(name, "", get_member_key(name), addresses)
 
 
 class Machine:

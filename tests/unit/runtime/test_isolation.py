@@ -12,6 +12,7 @@ def test_isolation_ends_only_after_a_lasting_contact(monkeypatch):
     async def list_verdicts():
         witness = SimpleNamespace(
             measure_silence=lambda: float(witness.is_silent),
+            is_late=lambda: witness.is_silent,
             is_unreachable=lambda _: witness.is_silent,
         )
         load, verdicts = LoadEstimate(), []

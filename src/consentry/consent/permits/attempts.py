@@ -11,6 +11,7 @@ from typing import Any, NoReturn
 from msgspec.structs import replace
 
 from consentry.consent.messages import (
+    ATTEMPT_COUNT_MAX,
     ApprovalReply,
     CheckMajority,
     ConfirmOutcome,
@@ -23,6 +24,7 @@ from consentry.consent.messages import (
     ProposeAttempt,
     ReadOutcome,
     ReportApprovals,
+    ReportAttempts,
     RequestKey,
     RequestPermit,
     ReturnPermits,
@@ -100,7 +102,7 @@ class Attempts:
     def __init__(self, resources: Resources) -> None:
         self._resources = resources
         self._attempts: dict[str, HeldAttempt] = {}
-        self._heartbeats: dict[str, tuple[float, asyncio.Task[None] | None]] = {}
+        self._heartbeats: dict[NodeId, tuple[float, asyncio.Task[None] | None]] = {}
         self._is_return_scheduled = False
         self._unreturned: dict[NodeId, list[FinishedAttempt]] = {}
 
@@ -267,13 +269,19 @@ class Attempts:
             )
 
     def _start_heartbeat(self, approver: NodeId) -> asyncio.Task[None]:
-        """Return the member's current heartbeat, which all attempts of this node share."""
+        """Return the current heartbeat to `approver`, which all attempts of this node share."""
         now = asyncio.get_running_loop().time()
-        started_at, task = self._heartbeats.get(approver.member, (now, None))
+        started_at, task = self._heartbeats.get(approver, (now, None))
         if task is None or (task.done() and now - started_at >= _HEARTBEAT_INTERVAL_SECONDS):
-            heartbeat = self._call_approver(approver, Ping(), DEFAULT_TIMEOUT_SECONDS)
+            attempt_ids = [
+                attempt_id
+                for attempt_id, held in self._attempts.items()
+                if held.approvers.get(approver.member) == approver
+            ]
+            request = ReportAttempts(tuple(attempt_ids[:ATTEMPT_COUNT_MAX]))
+            heartbeat = self._call_approver(approver, request, DEFAULT_TIMEOUT_SECONDS)
             task = self._resources.tasks.start(heartbeat)
-            self._heartbeats[approver.member] = now, task
+            self._heartbeats[approver] = now, task
         return task
 
     async def _call_approver(

@@ -32,7 +32,6 @@ KeyT = TypeVar("KeyT")
 
 # Fencing an execution costs a ledger write at every owner, so the holder is asked first.
 _BYPASS_DELAY_SECONDS = 0.15
-_CALL_TIMEOUT_SECONDS = 3.0
 # A removed member may still be running, so it is asked for this long before its removal counts.
 _REMOVAL_DELAY_SECONDS = 3.0
 _CLOSURE_BATCH_SIZE = 1024
@@ -88,6 +87,7 @@ class PermitCloser:
         purpose: str = "a revocation",
         evidence: Iterable[Evidence] = (),
         retry_seconds_max: float = 1.0,
+        call_timeout_seconds: float = 3.0,
     ) -> None:
         """`evidence` holds for all `permits`. `purpose` is the subject of log messages."""
         self._resources = resources
@@ -95,6 +95,7 @@ class PermitCloser:
         self._index = index
         self._purpose = purpose
         self._retry_seconds_max = retry_seconds_max
+        self._call_timeout_seconds = call_timeout_seconds
         entries = [_Entry(permit, Closing(permit.attempt, set(evidence))) for permit in permits]
         # Several nodes may close the same permits, and each skips those that another has closed.
         environment = resources.environment
@@ -316,7 +317,7 @@ class PermitCloser:
         request = StopAttempts(
             tuple(entry.permit.attempt_id for entry in entries), boot_ids=tuple(boot_ids)
         )
-        if not await self._resources.call_known_node(holder, request, _CALL_TIMEOUT_SECONDS):
+        if not await self._resources.call_known_node(holder, request, self._call_timeout_seconds):
             self._add_evidence(entries, Evidence.HOLDER_STOPPED)
 
     def _fence_deliveries(self) -> None:
@@ -385,7 +386,7 @@ class PermitCloser:
         self._add_evidence(compress(entries, answers), Evidence.CLIENT_CONFIRMED)
 
     async def _call_member(self, member: str, request: Request[ResponseT]) -> ResponseT:
-        return await self._resources.call_known_member(member, request, _CALL_TIMEOUT_SECONDS)
+        return await self._resources.call_known_member(member, request, self._call_timeout_seconds)
 
     async def _is_removed(self, member: str) -> bool:
         resources = self._resources

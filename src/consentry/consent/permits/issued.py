@@ -5,9 +5,10 @@ import zlib
 from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
+from typing import NoReturn
 
 from consentry.consent.contracts import Contracts
-from consentry.consent.messages import ATTEMPT_COUNT_MAX, ProbeHolder, StopAttempts
+from consentry.consent.messages import ATTEMPT_COUNT_MAX, ProbeHolder, ReportAttempts, StopAttempts
 from consentry.consent.permits.closing import PermitCloser
 from consentry.consent.permits.open_permits import (
     PERMIT_GROUP,
@@ -16,14 +17,18 @@ from consentry.consent.permits.open_permits import (
     decode_permit,
 )
 from consentry.consent.resources import Resources
-from consentry.model.errors import ConsentryError
+from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.protocol.closing import Evidence
+from consentry.runtime.tasks import wait_for_first
 from consentry.transport.hedging import call_from_node
 from consentry.transport.interface import Peer
 
 SWEEP_INTERVAL_SECONDS = 5.0
-_PROBE_TIMEOUT_SECONDS = 3.0
+_HEARTBEAT_AGE_SECONDS_MAX = 2 * SWEEP_INTERVAL_SECONDS  # A holder skips at most one
+_SILENCE_SECONDS_MIN = 3.0
+# A slow answer is no reason to fence a live attempt, or to repeat a call. Silence is.
+_CALL_TIMEOUT_SECONDS = 30.0
 
 
 class IssuedPermits:
@@ -35,10 +40,12 @@ class IssuedPermits:
         self._index = index
         self._ended_run_ids: set[str] = set()  # Their permits have not been listed yet
         self._listing_lock = asyncio.Lock()
+        self._heartbeats: dict[NodeId, tuple[float, tuple[str, ...]]] = {}  # Time and attempt ids
 
     def start(self) -> None:
         self._index.start()
         self._resources.transport.register(ProbeHolder, self._handle_probe)
+        self._resources.transport.register(ReportAttempts, self._handle_heartbeat)
         self._resources.tasks.start_periodic(SWEEP_INTERVAL_SECONDS, self._sweep_permits)
 
     async def stop_executions(self, run_id: str) -> None:
@@ -110,16 +117,31 @@ class IssuedPermits:
                         resources.transport,
                         NodeId(resources.member, 0),  # So that no other node needs a connection
                         ProbeHolder(holder, ids),
-                        timeout_seconds=2 * _PROBE_TIMEOUT_SECONDS,
+                        timeout_seconds=2 * _CALL_TIMEOUT_SECONDS,
                     )
                 )
             except ConsentryError:
                 return None
         return live_ids
 
+    def _handle_heartbeat(self, peer: Peer, request: ReportAttempts) -> None:
+        self._heartbeats[peer.node] = asyncio.get_running_loop().time(), request.attempt_ids
+
     async def _handle_probe(self, peer: Peer, request: ProbeHolder) -> tuple[str, ...]:
+        transport = self._resources.transport
+        received_at, live_ids = self._heartbeats.get(request.holder, (0.0, ()))
+        is_recent = asyncio.get_running_loop().time() - received_at < _HEARTBEAT_AGE_SECONDS_MAX
+        if is_recent and set(live_ids).issuperset(request.attempt_ids):
+            return request.attempt_ids
+
+        async def raise_when_silent() -> NoReturn:
+            await asyncio.sleep(_SILENCE_SECONDS_MIN)
+            await transport.wait_until_silent(request.holder)
+            raise UnavailableError(f"{request.holder} is silent")
+
         probe = StopAttempts(request.attempt_ids, is_probe=True)
-        return await self._resources.transport.call(request.holder, probe, _PROBE_TIMEOUT_SECONDS)
+        call = transport.call(request.holder, probe, _CALL_TIMEOUT_SECONDS)
+        return await wait_for_first([call, raise_when_silent()])
 
     async def _close_permits(
         self, permits: Sequence[OpenPermit], evidence: Sequence[Evidence] = ()
@@ -132,5 +154,6 @@ class IssuedPermits:
             purpose="the closing of ended attempts",
             evidence=evidence,
             retry_seconds_max=SWEEP_INTERVAL_SECONDS,
+            call_timeout_seconds=_CALL_TIMEOUT_SECONDS,
         )
         await self._resources.ledger.append(await closer.close_permits(), is_urgent=False)

@@ -86,7 +86,7 @@ MUTATIONS = {
         permit_closed_by_timeout=[
             Edit(
                 f"{_CLOSER}._stop_holder",
-                "await self._resources.call_known_node(holder, request, _CALL_TIMEOUT_SECONDS)",
+                "await self._resources.call_known_node(holder, request, self._call_timeout_seconds)",
                 "await asyncio.sleep(0.1)",
             )
         ],
