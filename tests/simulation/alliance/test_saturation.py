@@ -6,11 +6,14 @@ from unittest import mock
 
 import pytest
 
+from consentry.consent.messages import StopAttempts
 from consentry.runs.driver import Driver
+from tests.simulation.alliance.test_delegation import count_requests, submit_draft
 from tests.simulation.alliance.test_escrow_work import slow_computations
 from tests.simulation.alliance.test_liveness import submit_at_node, wait_until_finished
+from tests.support.simulator.alliance.engine import FakeWorkspace
 from tests.support.simulator.alliance.scenarios import start_workload
-from tests.support.simulator.alliance.workload import ESCROW, REQUESTER
+from tests.support.simulator.alliance.workload import ESCROW, OWNERS, REQUESTER
 from tests.support.simulator.runner import run_simulation
 
 RUN_COUNT = 50
@@ -51,5 +54,57 @@ def test_brief_silences_repeat_no_driver_or_job(members, seed, monkeypatch):
             for scheduler in schedulers:
                 scheduler.cancel()
             assert (drive_run.call_count, len(computations)) == (RUN_COUNT, RUN_COUNT)
+
+    run_simulation(run_scenario())
+
+
+def test_slow_answers_to_the_sweep_fence_no_live_attempt(monkeypatch):
+    computations = slow_computations(monkeypatch, 60)
+
+    def delay_probe(source, destination, request, is_reply):
+        return 12.0 if isinstance(request, StopAttempts) and is_reply else 0.0
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            workload.world.network.get_extra_delay = delay_probe
+            counts = count_requests(workload.world, OWNERS[0])
+            await submit_draft(workload)
+            await asyncio.sleep(55)
+            assert (counts["FenceAttempts"], len(computations)) == (0, 1)
+
+    run_simulation(run_scenario())
+
+
+def test_holder_that_waits_for_inputs_is_not_probed(monkeypatch):
+    pull = FakeWorkspace.pull
+
+    async def pull_slowly(workspace, *arguments, **options):
+        await asyncio.sleep(60)
+        return await pull(workspace, *arguments, **options)
+
+    monkeypatch.setattr(FakeWorkspace, "pull", pull_slowly)
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await submit_draft(workload)
+            await asyncio.sleep(10)
+            counts = count_requests(workload.world, ESCROW)
+            await asyncio.sleep(40)
+            assert counts["StopAttempts"] == 0
+
+    run_simulation(run_scenario())
+
+
+def test_each_node_pings_one_other_while_runs_are_open(monkeypatch):
+    slow_computations(monkeypatch, 60)
+
+    async def run_scenario():
+        async with start_workload(0, [REQUESTER]) as workload:
+            gateways = workload.world.list_machines(REQUESTER)
+            await submit_at_node(workload, gateways[0], "key")
+            await asyncio.sleep(10)
+            counts = count_requests(workload.world, REQUESTER, REQUESTER)
+            await asyncio.sleep(20)
+            assert 0 < counts["Ping"] <= 10 * (len(gateways) - 1)
 
     run_simulation(run_scenario())

@@ -95,7 +95,7 @@ class PermitCloser:
         self._index = index
         self._purpose = purpose
         self._retry_seconds_max = retry_seconds_max
-        self._call_timeout_seconds = call_timeout_seconds
+        self._timeout_seconds = call_timeout_seconds
         entries = [_Entry(permit, Closing(permit.attempt, set(evidence))) for permit in permits]
         # Several nodes may close the same permits, and each skips those that another has closed.
         environment = resources.environment
@@ -317,7 +317,7 @@ class PermitCloser:
         request = StopAttempts(
             tuple(entry.permit.attempt_id for entry in entries), boot_ids=tuple(boot_ids)
         )
-        if not await self._resources.call_known_node(holder, request, self._call_timeout_seconds):
+        if not await self._resources.call_known_node(holder, request, self._timeout_seconds):
             self._add_evidence(entries, Evidence.HOLDER_STOPPED)
 
     def _fence_deliveries(self) -> None:
@@ -386,7 +386,7 @@ class PermitCloser:
         self._add_evidence(compress(entries, answers), Evidence.CLIENT_CONFIRMED)
 
     async def _call_member(self, member: str, request: Request[ResponseT]) -> ResponseT:
-        return await self._resources.call_known_member(member, request, self._call_timeout_seconds)
+        return await self._resources.call_known_member(member, request, self._timeout_seconds)
 
     async def _is_removed(self, member: str) -> bool:
         resources = self._resources

@@ -86,7 +86,7 @@ MUTATIONS = {
         permit_closed_by_timeout=[
             Edit(
                 f"{_CLOSER}._stop_holder",
-                "await self._resources.call_known_node(holder, request, self._call_timeout_seconds)",
+                "await self._resources.call_known_node(holder, request, self._timeout_seconds)",
                 "await asyncio.sleep(0.1)",
             )
         ],
@@ -197,7 +197,7 @@ MUTATIONS = {
         outcome_not_decided=[
             Edit(
                 "runs.driver:commit_outcome",
-                "await resources.ledger.decide([record], [marker])",
+                "await resources.ledger.decide([record], appends)",
                 "await resources.ledger.append([record]) or [record]",
             )
         ],
