@@ -99,3 +99,14 @@ machine's load average reached 106, so the times of analyses show only noise.
 | The same: requests per node in an idle hour | 0 | 24, all of them clock samples |
 
 A revocation pays about 10 ms for its witness: one write of its own, and one at the first peer.
+
+## Restoring witnessed revocations
+
+A member that lost its larger site released rows of a revoked table after `hold end`, and nothing had told its officers what was missing.
+
+| Design | Outcome |
+|---|---|
+| Each revocation's witness carries that revocation | Rejected on paper. The keeper must not tell it from a routine witness, so it falls out of the 256 recent ones within days. A peer that misses it never gets it |
+| Each witness carries all revoked scopes, padded | Chosen. Any recent witness suffices. It costs one majority read in parallel with the witness's append, and about 0.7 kB at each keeper |
+| The list comes from the local replica | Rejected on paper: a lagging node would replace a complete list by an incomplete one |
+| Restore the record under its original key | Unsafe, now a mutation. After a lost reinstatement, that key is of a later generation than the one in the guard of an approval that follows the hold |

@@ -65,12 +65,14 @@ def _print_status(status: "HoldStatus") -> None:
             "Policy version": status.policy_version,
             "Confirmed by": ", ".join(status.confirmed_by),
             "Revocations wait for": ", ".join(status.waiting_for),
+            "Restored revocations": ", ".join(status.restored_revocations),
+            "Witnesses missing from": ", ".join(status.unanswered_members),
         }
     )
     if status.is_held:
         missing_count = status.required_officers - len(status.confirmed_by)
         print_line(
-            "\nRecent policy versions and revocations may be lost. Check `consentry policy` and "
-            f"`consentry revocations`, and repeat what is missing. Then {missing_count} more "
-            "officer(s) must run `consentry hold end`."
+            "\nRecent policy versions and unwitnessed revocations may be lost. Check "
+            "`consentry policy` and `consentry revocations`, and repeat what is missing. Then "
+            f"{missing_count} more officer(s) must run `consentry hold end`."
         )

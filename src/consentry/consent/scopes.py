@@ -8,6 +8,7 @@ from consentry.wire.contract import Contract
 from consentry.wire.records import ReviewRecord, ScopeGeneration, ScopeRecord
 
 SCOPE_PREFIX = "scope/"
+REVOCATION_GROUP = "revocation"  # Open until acknowledged
 
 
 def get_review_prefix(contract_id: str) -> str:

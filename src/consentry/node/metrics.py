@@ -8,8 +8,8 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from consentry.consent.approval.approvals import REVIEW_GROUP
-from consentry.consent.invalidation.revocations import REVOCATION_GROUP
 from consentry.consent.permits.open_permits import PERMIT_GROUP
+from consentry.consent.scopes import REVOCATION_GROUP
 from consentry.model.identity import NodeKey
 from consentry.model.version import VERSION
 from consentry.node.context import NodeContext

@@ -207,7 +207,13 @@ def _create_context(
     database = open_database(config.directory / LEDGER_FILE_NAME, node_count)
     ledger = ReplicatedLedger(environment, transport, database)
     transport.is_ledger_impaired = ledger.is_impaired
-    signer = Signer(config.member, member_secrets.signing_key, roster, member_secrets.data_key)
+    signer = Signer(
+        config.member,
+        member_secrets.signing_key,
+        roster,
+        member_secrets.data_key,
+        member_secrets.storage_key,
+    )
     engine_config = EngineConfig(
         directory=config.directory / ENGINE_DIRECTORY_NAME,
         blob_directory=blob_directory,

@@ -44,6 +44,8 @@ class HoldStatus(Struct, frozen=True, kw_only=True):
     ended_at: float | None = None
     confirmed_by: tuple[str, ...] = ()  # The officers who have confirmed `policy_version`
     waiting_for: tuple[str, ...] = ()  # Revocations are acknowledged once these have answered
+    restored_revocations: tuple[str, ...] = ()  # Scopes that were recorded again from a witness
+    unanswered_members: tuple[str, ...] = ()  # They may have witnessed other lost revocations
 
 
 class EndHoldRequest(Struct, frozen=True, forbid_unknown_fields=True):

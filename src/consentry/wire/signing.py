@@ -61,10 +61,16 @@ class Signer:
     """Signs for the local member and verifies signatures against the roster."""
 
     def __init__(
-        self, member: str, private_key: bytes, roster: Roster, data_key: bytes = b""
+        self,
+        member: str,
+        private_key: bytes,
+        roster: Roster,
+        data_key: bytes = b"",
+        storage_key: bytes = b"",
     ) -> None:
         self._member = member
         self._roster = roster
+        self._storage_key = storage_key or private_key
         self.on_unknown_key: Callable[[str], object] = str  # Receives the signer's name
         self.replace_keys(private_key, data_key)
 
@@ -84,6 +90,11 @@ class Signer:
     def derive_key(self, context: bytes) -> bytes:
         """Return 32 secret bytes that are equal on all nodes, until the next key rotation."""
         key, person = self._data_key, b"consentry/derive"
+        return hashlib.blake2b(context, key=key, person=person, digest_size=32).digest()
+
+    def derive_lasting_key(self, context: bytes) -> bytes:
+        """Like `derive_key`, for a key that no rotation changes."""
+        key, person = self._storage_key, b"consentry/last"
         return hashlib.blake2b(context, key=key, person=person, digest_size=32).digest()
 
     def verify(

@@ -8,6 +8,7 @@ import pyarrow
 import pytest
 
 from consentry.model.errors import RefusedError
+from consentry.wire.consent import Scope
 from tests.support.production import Bank, create_contract, fetch_total, run_command, wait_until
 
 
@@ -89,3 +90,29 @@ def test_backup_of_a_busy_node_restores(tmp_path, node_count):
             bank.run_as("officer", "hold", "end", "--yes")
         with bank.connect("analyst") as analyst:
             assert fetch_total(analyst.submit(create_contract([bank], bank))) == 3
+
+
+def test_hold_restores_the_revocation_that_the_lost_site_acknowledged(tmp_path):
+    with Bank(tmp_path, "bank_a", 3) as bank, Bank(tmp_path, "bank_b", 1) as peer:
+        banks = [bank, peer]
+        for item in banks:
+            item.set_up([1, 2])
+            item.add_to_roster(banks)
+        run_command("member", "rotate-keys", bank.member_directory, "--yes")
+        bank.stop_node(2)
+        bank.run_as("officer", "revoke", "--table", "payments")
+        for index in (0, 1):
+            bank.kill_node(index)
+        shutil.rmtree(directory := bank.node_directories[0])
+        run_command("member", "replace-node", bank.member_directory, 0, "--output", directory)
+        bank.start_nodes([0, 2], expected_state="waiting")
+        bank.run_as("admin", "node", "end-recovery", "--reason", "site lost", "--yes")
+
+        status = bank.run_as("officer", "hold")
+        assert status["restored_revocations"] == [str(Scope("table", "payments"))]
+        assert status["unanswered_members"] == []
+        bank.run_as("officer", "hold", "end", "--yes")
+        with peer.connect("analyst") as analyst, pytest.raises(RefusedError, match="revoked"):
+            fetch_total(analyst.submit(create_contract([bank], peer)))
+        (record,) = bank.run_as("auditor", "audit", "list", "--kind", "revocation_restored")
+        assert (record["user"], record["details"]["witness"]) == ("officer", "bank_b")

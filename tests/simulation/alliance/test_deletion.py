@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
-from consentry.consent.invalidation.revocations import REVOCATION_GROUP
 from consentry.consent.messages import DeleteDerivedData, ReturnPermits
 from consentry.consent.permits.closing import PermitCloser
+from consentry.consent.scopes import REVOCATION_GROUP
 from consentry.escrow.store.object_store import ObjectStore
 from consentry.escrow.store.objects import SAVED_STEP_GROUP
 from consentry.ledger.interface import Record

@@ -54,9 +54,9 @@ class Removals:
         tasks, roster = self._resources.tasks, self._resources.environment.roster
 
         def is_affected(held: HeldAttempt) -> bool:
-            return any(
-                name not in roster for name in (held.attempt.escrow, *held.approvers)
-            ) or has_removed_issuer(grant.permit for grant in held.grants.values())
+            if any(has_revoked_key(grant.permit, roster) for grant in held.grants.values()):
+                return True
+            return any(name not in roster for name in (held.attempt.escrow, *held.approvers))
 
         def has_removed_issuer(permits: Iterable[Signed]) -> bool:
             """A copy of a revoked node may have signed permits that no ledger records."""

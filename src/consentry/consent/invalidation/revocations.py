@@ -12,7 +12,11 @@ from consentry.consent.invalidation.invalidator import Invalidation, Invalidator
 from consentry.consent.outbox import create_notifications
 from consentry.consent.resources import Resources
 from consentry.consent.rollback.older_attempts import OlderAttempts
-from consentry.consent.scopes import SCOPE_PREFIX, get_generation
+from consentry.consent.rollback.witnessed_revocations import (
+    create_entry_closures,
+    create_entry_records,
+)
+from consentry.consent.scopes import REVOCATION_GROUP, SCOPE_PREFIX, get_generation
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.encoding import decode
@@ -34,7 +38,6 @@ from consentry.wire.records import (
 )
 from consentry.wire.views import RevocationPreview, RevocationStatus
 
-REVOCATION_GROUP = "revocation"
 _SCOPE_TOPIC = "scope"
 _RESUME_DELAY_SECONDS = 1.0
 
@@ -195,7 +198,9 @@ class Revocations:
             return self._create_record(target.reinstatement_key, ScopeRecord(target, user.name))
 
         record = await outcome.commit_record(self._resources.ledger, create_reinstatement)
-        await self._resources.ledger.append([record])
+        current = decode(record.value, ScopeRecord).target
+        closures = await create_entry_closures(self._resources, current)
+        await self._resources.ledger.append([record, *closures])
         return await self._describe(record)
 
     async def get_status(self, user: User, scope: Scope) -> RevocationStatus:
@@ -334,7 +339,10 @@ class Revocations:
 
         description = f"the revocation of {target.scope}"
         invalidation = Invalidation(
-            description, [target.dependency], [record], create_acknowledgment
+            description,
+            [target.dependency],
+            [record, *create_entry_records(record)],
+            create_acknowledgment,
         )
         if (running := self._invalidator.invalidate_dependency(invalidation)) is invalidation:
             resources.tasks.start(request_deletions())

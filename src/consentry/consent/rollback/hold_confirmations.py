@@ -6,6 +6,7 @@ from consentry.consent.approval.policies import Policies
 from consentry.consent.resources import Resources
 from consentry.consent.rollback.hold import get_hold_end_key
 from consentry.consent.rollback.older_attempts import OlderAttempts
+from consentry.consent.rollback.witnessed_revocations import list_restored_scopes
 from consentry.consent.rollback.witnesses import Witnesses
 from consentry.ledger.intents import Write
 from consentry.ledger.interface import Record
@@ -66,6 +67,8 @@ class HoldConfirmations:
             ended_at=end.time if end else None,
             confirmed_by=tuple(officers),
             waiting_for=self._older_attempts.waiting_for,
+            restored_revocations=await list_restored_scopes(resources, hold.epoch),
+            unanswered_members=self._witnesses.list_unanswered_members(),
         )
 
     async def end_hold(

@@ -15,7 +15,14 @@ from typing import Annotated, ClassVar
 from msgspec import Meta
 
 from consentry.consent.resources import Resources
-from consentry.ledger.holds import COLD_START_GROUP, create_hold_record
+from consentry.consent.rollback.witnessed_revocations import (
+    LIST_BYTES_MAX,
+    LIST_COUNT,
+    GetRevocationLists,
+    create_revocation_list,
+    restore_revocations,
+)
+from consentry.ledger.holds import COLD_START_GROUP, HOLD_PREFIX, create_hold_record
 from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record, get_next_void_key
 from consentry.model.encoding import Tagged, compute_digest, decode, encode
 from consentry.model.errors import (
@@ -45,8 +52,9 @@ _WITNESS_COUNT_MAX = 256  # Per reply
 _WITNESS_PREFIX = "witness/"
 _KEPT_TOPIC = "peer_witness"
 _KEPT_PREFIX = f"{_KEPT_TOPIC}/"
+_LIST_TOPIC = "peer_revocations"
 _ANSWER_PREFIX = "witness_answer/"
-WITNESS_PREFIXES = (_WITNESS_PREFIX, _KEPT_PREFIX, _ANSWER_PREFIX)
+WITNESS_PREFIXES = (_WITNESS_PREFIX, _KEPT_PREFIX, _ANSWER_PREFIX, f"{_LIST_TOPIC}/")
 
 _Milliseconds = Annotated[int, Meta(ge=0, lt=10**16)]
 
@@ -70,6 +78,7 @@ class StoreWitness(Request[None], frozen=True):
     tag = "StoreWitness"
     lane: ClassVar[Lane] = Lane.URGENT
     witness: Signed
+    revocations: Signed | None = None  # A `RevocationList`
 
 
 class GetWitness(Request[tuple[Signed, ...]], frozen=True):
@@ -107,6 +116,7 @@ class Witnesses:
         resources = self._resources
         resources.transport.register(StoreWitness, self._handle_store)
         resources.transport.register(GetWitness, self._handle_get)
+        resources.transport.register(GetRevocationLists, self._handle_get_lists)
         resources.hold.check_witnesses = self._wait_for_check
         resources.ledger.add_listener(f"{COLD_START_GROUP}/", self._observe_cold_start)
         resources.environment.roster.add_listener(self._observe_roster)
@@ -171,11 +181,13 @@ class Witnesses:
         time = max(time, int(last.key.split("/")[1]) + 1) if last else time
         witness = Witness(resources.hold.epoch, time, resources.environment.create_id())
         record = resources.create_record(witness.key, None)
+        retry = partial(retry_while_unavailable, resources.environment.random)
         with ledger.expedite_operations():
-            await retry_while_unavailable(
-                resources.environment.random, lambda: ledger.append([record])
+            _, revocations = await asyncio.gather(
+                retry(lambda: ledger.append([record])),
+                retry(lambda: create_revocation_list(resources)),
             )
-        return StoreWitness(resources.signer.sign(witness))
+        return StoreWitness(resources.signer.sign(witness), revocations)
 
     async def _send_request(self, member: str, request: StoreWitness) -> bool:
         """Return whether `member` has stored the witness."""
@@ -199,6 +211,13 @@ class Witnesses:
         prefix = self._get_kept_prefix(peer.member)
         key = f"{prefix}{witness.epoch:016d}/{witness.time:016d}"
         records = [resources.create_record(key, signed, topic=_KEPT_TOPIC, subject=prefix)]
+        if (revocations := request.revocations) is not None:  # Only its own member can verify it.
+            if len(encode(revocations)) > LIST_BYTES_MAX:
+                raise InvalidRequestError(f"a list of revocations exceeds {LIST_BYTES_MAX} bytes")
+            key = f"{_LIST_TOPIC}/{key}"
+            records.append(
+                resources.create_record(key, revocations, topic=_LIST_TOPIC, subject=prefix)
+            )
         resources.charge_records([peer.member], records, "witnesses")
         with resources.ledger.expedite_operations():  # A revocation may be waiting.
             await resources.ledger.append(records)
@@ -211,6 +230,20 @@ class Witnesses:
             _KEPT_TOPIC, subject=prefix, limit=_WITNESS_COUNT_MAX - len(last), is_descending=True
         )
         return tuple(decode(record.value, Signed) for record in (*last.values(), *recent))
+
+    async def _handle_get_lists(
+        self, peer: Peer, request: GetRevocationLists
+    ) -> tuple[Signed, ...]:
+        prefix = self._get_kept_prefix(peer.member)
+        records = await self._resources.ledger.list_records(
+            _LIST_TOPIC, subject=prefix, limit=LIST_COUNT, is_descending=True
+        )
+        return tuple(decode(record.value, Signed) for record in records)
+
+    def list_unanswered_members(self) -> tuple[str, ...]:
+        """Return the peers whose witnesses have not been read since the latest cold start."""
+        check = self._find_check()
+        return tuple(self._list_unasked(check, self._list_peers())) if check else ()
 
     def _find_check(self) -> _Check | None:
         """Return the check of the latest cold start, which a node that kept running learns late."""
@@ -318,7 +351,7 @@ class Witnesses:
             )
 
     async def ask_member(self, member: str) -> bool:
-        """Return whether `member` answered, and start a hold if its witness shows a rollback."""
+        """Return whether `member` answered. A loss starts a hold, and restores revocations."""
         resources = self._resources
         try:
             async with asyncio.timeout(_CHECK_TIMEOUT_SECONDS):
@@ -334,9 +367,22 @@ class Witnesses:
                 if signed.member == resources.member and resources.ledger.get_local(key) is None:
                     witness = resources.signer.verify(signed, Witness, UNREVOKED_KEYS)
                     await self._hold_if_lost(witness, member)
+        has_been_held = resources.ledger.get_last_local(HOLD_PREFIX) is not None
+        if has_been_held and not await self._restore_from(member):
+            return False
         if resources.hold.fetch_peer_hold is not None:
             # Even a rollback that no witness shows may have lost the record of the peer's hold.
             resources.hold.fetch_peer_hold(member)
+        return True
+
+    async def _restore_from(self, member: str) -> bool:
+        try:
+            async with asyncio.timeout(_CHECK_TIMEOUT_SECONDS):
+                lists = await call_member(self._resources.transport, member, GetRevocationLists())
+        except (ConsentryError, TimeoutError):
+            return False
+        for signed in lists[:LIST_COUNT]:
+            await restore_revocations(self._resources, signed, member)
         return True
 
     async def _hold_if_lost(self, witness: Witness, keeper: str) -> None:

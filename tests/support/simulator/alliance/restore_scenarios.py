@@ -21,6 +21,7 @@ from tests.support.simulator.alliance.restores import (
     run_rollback,
     submit_during_hold,
     take_snapshot,
+    withhold_revocation_lists,
 )
 from tests.support.simulator.alliance.returns import call_escrow, record_open_requests
 from tests.support.simulator.alliance.scenarios import delay_requests, start_workload
@@ -59,6 +60,7 @@ async def roll_back_member(seed):
     async with start_workload(seed, OWNERS[: seed % 2]) as workload:
         delay_requests(workload, DeleteDerivedData)
         await workload.run_analysis(workload.create_draft())
+        withhold_revocation_lists(workload.world)
         await run_rollback(workload, take_snapshot(workload.world, OWNER))
         await _require_delivery(workload, "liveness", purpose="audit")
 

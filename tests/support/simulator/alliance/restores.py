@@ -2,6 +2,7 @@
 
 import asyncio
 
+from consentry.consent.rollback.witnessed_revocations import GetRevocationLists
 from consentry.wire.consent import Scope
 from consentry.wire.holds import EndHoldRequest
 from tests.support.simulator.alliance.clients import call_any_node
@@ -14,6 +15,12 @@ _HOLD_SECONDS = 10.0
 
 def take_snapshot(world, member):
     return {machine: machine.disk.image for machine in world.list_machines(member)}
+
+
+def withhold_revocation_lists(world):
+    """Until their next boot, no peer restores a revocation, so only the hold protects it."""
+    for machine in world.machines.values():
+        machine.transport.dispatcher._handlers[GetRevocationLists] = lambda *_: ()
 
 
 def roll_back(snapshot):

@@ -15,7 +15,7 @@ from consentry.wire.contract import Conditions, ReuseDraft
 from tests.support.simulator.alliance.alliance import Alliance, use_hash_signatures
 from tests.support.simulator.alliance.data import RESULT_CHUNK_COUNT, TABLES
 from tests.support.simulator.alliance.dishonest import DishonestRequester
-from tests.support.simulator.alliance.restores import end_hold
+from tests.support.simulator.alliance.restores import end_hold, withhold_revocation_lists
 from tests.support.simulator.alliance.schedule import finish_workload
 from tests.support.simulator.alliance.users import OFFICER, Analyst
 from tests.support.simulator.alliance.workload import (
@@ -302,6 +302,7 @@ async def force_recovery_without_revocation(seed):
         analyst = await workload.run_analysis(workload.create_draft(), fetch_count=0)
         delay_requests(workload, DeleteDerivedData)
         await asyncio.sleep(10)
+        withhold_revocation_lists(world)
         missing, *others = world.list_machines(OWNERS[0])
         images = [machine.disk.image for machine in others]
         await workload.officers[OWNERS[0]].revoke(SCOPE)

@@ -27,6 +27,7 @@ function openConfirmation({ hold_id, policy_version }, onChange) {
 
 function describeHold(status, onChange) {
   const { confirmed_by, required_officers, waiting_for } = status;
+  const restored = status.restored_revocations;
   const review = async () => openConfirmation(await callApi("GET", "hold"), onChange);
   return createNotice(
     "warning",
@@ -41,6 +42,9 @@ function describeHold(status, onChange) {
           ", and repeat what is missing before you end the hold.",
         )
       : p("An officer must confirm the policy and the revocations."),
+    restored.length > 0 && p(`Revocations restored from witnesses: ${formatNames(restored)}.`),
+    status.unanswered_members.length > 0 &&
+      p(`${formatNames(status.unanswered_members)} may have witnessed other lost revocations.`),
     confirmed_by.length > 0 &&
       p(`Confirmed by ${formatNames(confirmed_by)}; ${required_officers} officers are required.`),
     waiting_for.length > 0 &&

@@ -51,6 +51,7 @@ const KINDS = [
   "upgrade_finalizing",
   "upgrade_finalized",
   "node_lost",
+  "revocation_restored",
   "forced_recovery",
   "rollback_detected",
   "hold_confirmed",
