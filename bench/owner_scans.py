@@ -92,7 +92,10 @@ class Owner:
             if join.check is not None:
                 scans[join.check.proof.name] = create_scan(join.check.proof.spec)
             if "counterparty" not in join.source_key:
-                source, target = self._prepare_scan(scans[join.source_fragment]), scans[join.target_fragment]
+                source, target = (
+                    self._prepare_scan(scans[join.source_fragment]),
+                    scans[join.target_fragment],
+                )
                 started_at = time.process_time()
                 tasks = list_scan_tasks([replace(source, estimate=estimate_scan(source, BANK))])
                 parts = tuple(part for task in tasks for part in task.scan.parts)
@@ -141,13 +144,17 @@ def main(directory: Path, analyses: str, count: int, uses_indexes: bool) -> None
     results = defaultdict(list)
     for _ in range(count):
         is_lookup = analyses == "lookup"
-        [item] = [workload.draw_lookup(dataset.banks[:25])] if is_lookup else workload.draw_analyses(1)
+        [item] = (
+            [workload.draw_lookup(dataset.banks[:25])] if is_lookup else workload.draw_analyses(1)
+        )
         if BANK in item.contract["owners"]:
             totals = owner.run_analysis(item)
             for name in (item.template.name, "total"):
                 results[name].append(totals)
     phases = ("keys", "estimate", "scan")
-    print(f"{'':28}{'count':>6}{'median':>8}{'max':>8}" + "".join(f"{p:>10}" for p in (*phases, "MB")))
+    print(
+        f"{'':28}{'count':>6}{'median':>8}{'max':>8}" + "".join(f"{p:>10}" for p in (*phases, "MB"))
+    )
     for name, items in sorted(results.items(), key=lambda pair: sum(i["scan"] for i in pair[1])):
         times = sorted(sum(item[phase] for phase in phases) for item in items)
         sums = "".join(f"{sum(i[p] for i in items):10.1f}" for p in (*phases, "megabytes"))

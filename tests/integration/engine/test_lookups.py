@@ -68,8 +68,12 @@ WRITER_OPTIONS = [
 
 @pytest.fixture(autouse=True)
 def configure_scans():
+    """With several threads, an operator that does not keep the order of rows changes it."""
     database.set_lossless_export(True)
+    database.apply_settings(threads=4)
     override_thresholds(decoded_table_stored_bytes_max=1)
+    yield
+    database.apply_settings(threads=1)
 
 
 def write_part(path, sql, row_group_size=ROW_GROUP_SIZE):

@@ -15,6 +15,7 @@ import pyarrow
 from consentry.ir.columns import Column
 from consentry.ir.lookups import KeyCondition, KeyTest, list_key_tests
 from consentry.model.part_files import INDEX_DIRECTORY_SUFFIX, PartFile
+from consentry.model.sql import quote_identifier
 from consentry.model.thresholds import get_thresholds
 from consentry.owner.scan.sources import (
     JOIN_KEY_TEXTS_SQL,
@@ -48,14 +49,17 @@ def open_indexed_source(
 ) -> Iterator[tuple[database.Cursor, str]]:
     """Like `open_source`, but the relation may omit rows that do not pass the filter."""
     row_numbers = [item and item.row_numbers for item in probe_indexes(scan, scan.parts, values)]
-    sql, tables = None, dict[str, pyarrow.Table]()
+    sql, tables = None, dict[str, pyarrow.Table | str]()
     if any(item is not None for item in row_numbers):
         columns = list_read_columns(scan)
         queries = _iter_queries(scan.parts, columns, row_numbers, tables)
         sql = " UNION ALL ".join(queries) or format_source((), columns)
     with open_source(scan, sql) as (cursor, source):
         for name, table in tables.items():
-            cursor.register(name, _ArrowStream(table))
+            if isinstance(table, str):
+                cursor.execute(f"CREATE TEMP TABLE {name} AS {table}").fetchall()
+            else:
+                cursor.register(name, _ArrowStream(table))
         yield cursor, source
 
 
@@ -63,9 +67,9 @@ def _iter_queries(
     parts: Sequence[PartFile],
     columns: Sequence[Column],
     row_numbers: Sequence[frozenset[int] | None],
-    tables: dict[str, pyarrow.Table],
+    tables: dict[str, pyarrow.Table | str],
 ) -> Iterator[str]:
-    """Yield queries for the rows of `parts`, in order. Add the tables that they read, by name."""
+    """Yield queries for the rows of `parts`, in order. Add what they read to `tables`."""
     casts = database.format_casts(columns)
     requests = [
         (part, find_page_map(part, columns) if numbers else {}, sorted(numbers or ()))
@@ -80,15 +84,25 @@ def _iter_queries(
             # DuckDB reports a corrupt part, so that the node repairs it.
             with contextlib.suppress(OSError, pyarrow.ArrowException):
                 tables[name] = fetch_rows(group)
-        if name in tables:
+        if is_listed and name not in tables:
+            tables[name] = _format_fetch([(part, numbers) for part, _, numbers in group], columns)
+        if is_listed:
             yield f"SELECT {casts} FROM {name}"
-        elif is_listed:
-            for part, _, numbers in group:
-                texts = ", ".join(map(str, numbers))
-                relation = format_relation([part], columns, [_ROW_NUMBER_COLUMN])
-                yield f"SELECT {casts} FROM {relation} WHERE {_ROW_NUMBER_COLUMN} IN ({texts})"
         else:
             yield format_source([part for part, _, _ in group], columns)
+
+
+def _format_fetch(rows: Sequence[tuple[PartFile, Sequence[int]]], columns: Sequence[Column]) -> str:
+    """DuckDB evaluates a long IN list as a join, whose output has no order."""
+    queries = (
+        f"SELECT {database.format_casts(columns)}, "
+        f"{index << 32} + {_ROW_NUMBER_COLUMN} AS {_ROW_NUMBER_COLUMN} "
+        f"FROM {format_relation([part], columns, [_ROW_NUMBER_COLUMN])} AS part "
+        f"WHERE part.{_ROW_NUMBER_COLUMN} IN ({', '.join(map(str, numbers))})"
+        for index, (part, numbers) in enumerate(rows)
+    )
+    names = ", ".join(quote_identifier(column.name) for column in columns)
+    return f"SELECT {names} FROM ({' UNION ALL '.join(queries)}) ORDER BY {_ROW_NUMBER_COLUMN}"
 
 
 def probe_indexes(
