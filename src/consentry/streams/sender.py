@@ -1,7 +1,6 @@
 """Writes to accepted data connections what the node passes it. It runs no SQL."""
 
 import asyncio
-import io
 import socket
 from collections.abc import AsyncIterator
 
@@ -14,7 +13,7 @@ from consentry.wire.retention import ScanKeys
 from consentry.wire.versions import negotiate_version
 from consentry.workers.checksums import read_segment
 from consentry.workers.interface import InputEstimate
-from consentry.workers.messages import Segment
+from consentry.workers.messages import OutgoingSegment
 
 _HEARTBEATS_PER_CALL = 5
 
@@ -71,13 +70,16 @@ async def send_error(index: int, error: ErrorInfo) -> None:
     await _end_stream(_connections.get(index), wire.Failure(error))
 
 
-async def send_segment(
-    index: int, input_index: int, segment: Segment, file: io.FileIO, offset: int
-) -> None:
-    """Return once the connection has taken the segment's last byte."""
-    with file:
-        data = read_segment(file, segment, offset)
-    await _connections.get(index).queue_segment(input_index, segment, memoryview(data))
+async def send_segments(index: int, items: list[OutgoingSegment]) -> None:
+    """Return once the connection has taken the last byte of `items`."""
+    try:
+        connection = _connections.get(index)
+        for item in items:
+            data = read_segment(item.file, item.segment, item.offset)
+            await connection.queue_segment(item.input_index, item.segment, memoryview(data))
+    finally:
+        for item in items:
+            item.file.close()
 
 
 async def send_trailer(

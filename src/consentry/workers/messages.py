@@ -66,6 +66,13 @@ class BucketSegment(Struct, frozen=True, array_like=True):
     offset: int
 
 
+class OutgoingSegment(Struct, frozen=True, array_like=True):
+    input_index: int
+    file: io.FileIO
+    segment: Segment
+    offset: int
+
+
 class SegmentFile(Struct, frozen=True):
     """An unlinked file that holds `segments`, each padded to 64 bytes."""
 

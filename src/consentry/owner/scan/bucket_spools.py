@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 from collections.abc import AsyncIterator, Iterator, Sequence
 
 from consentry.model.encoding import encode
@@ -39,18 +38,24 @@ class BucketSpool:
             self._outputs.append(group_by_bucket(file, items))
             self._changed.set()
 
-    async def iter_files(self, buckets: Sequence[int]) -> AsyncIterator[tuple[int, SegmentFile]]:
+    async def iter_files(
+        self, buckets: Sequence[int]
+    ) -> AsyncIterator[list[tuple[int, SegmentFile]]]:
         """Yield the rows of `buckets` as they are scanned, each after its index in `buckets`."""
-        for output_index in itertools.count():
-            while output_index == len(self._outputs) and not self.scanning.done():
+        output_count = 0
+        while output_count < len(self._outputs) or not self.scanning.done():
+            if outputs := self._outputs[output_count:]:
+                output_count += len(outputs)
+                yield [
+                    (index, output[bucket])
+                    for output in outputs
+                    for index, bucket in enumerate(buckets)
+                    if bucket in output
+                ]
+            else:
                 self._changed.clear()
                 await self._changed.wait()
-            if output_index == len(self._outputs):
-                self.scanning.result()
-                return
-            for index, bucket in enumerate(buckets):
-                if (data := self._outputs[output_index].get(bucket)) is not None:
-                    yield index, data
+        self.scanning.result()
 
     def close(self) -> None:
         if not self.scanning.cancel() and not self.scanning.cancelled():

@@ -37,7 +37,7 @@ from consentry.workers.channel import Message
 from consentry.workers.config import EngineConfig
 from consentry.workers.handle import Worker
 from consentry.workers.interface import InputEstimate, OutgoingStream, Scan
-from consentry.workers.messages import Segment, SegmentFile, divide_file
+from consentry.workers.messages import OutgoingSegment, SegmentFile, divide_file
 from consentry.workers.pools import SharedPool, WorkerFactory
 
 ResultT = TypeVar("ResultT")
@@ -97,18 +97,16 @@ class Stream:
             spools, is_compressed = self._server.spools, self._connection.is_remote
             with spools.open_spool(run_id, scan, buckets, is_compressed) as spool:
                 writer = self._create_writer(spool.priority)
-                async for input_index, data in spool.iter_files(buckets):
-                    await writer.write_file(input_index, data)
+                async for files in spool.iter_files(buckets):
+                    await writer.write_files(files)
 
         self._has_one_release = True
         await self._run_answer(self._send_rows(write_buckets, keys))
 
     async def send_files(self, groups: Sequence[Sequence[SegmentFile]], priority: Priority) -> None:
         async def write_groups() -> None:
-            writer = self._create_writer(priority)
-            for input_index, group in enumerate(groups):
-                for data in group:
-                    await writer.write_file(input_index, data)
+            files = ((index, data) for index, group in enumerate(groups) for data in group)
+            await self._create_writer(priority).write_files(files)
 
         await self._run_answer(self._send_rows(write_groups))
 
@@ -148,7 +146,7 @@ class Stream:
         task.result()
 
     def _create_writer(self, priority: Priority) -> LinkWriter:
-        return LinkWriter(self._server.link, priority, self._write_segment)
+        return LinkWriter(self._server.link, priority, self._write_batch)
 
     async def _send_rows(
         self, write_rows: Callable[[], Awaitable[None]], keys: Sequence[ScanKeys] = ()
@@ -164,15 +162,14 @@ class Stream:
             raise
         await self._end_stream("streams.sender:send_trailer", (), keys)
 
-    def _write_segment(
-        self, input_index: int, file: io.FileIO, segment: Segment, offset: int
-    ) -> asyncio.Future[None]:
-        if self.finished.done() or file.closed:
+    def _write_batch(self, items: Sequence[OutgoingSegment]) -> asyncio.Future[None]:
+        if self.finished.done() or any(item.file.closed for item in items):
             raise UnavailableError("the stream was aborted")
-        # Counted before it is written, so after a reset the count is an upper bound.
-        self._byte_counts[input_index] += segment.byte_count
-        arguments = (self._connection.index, input_index, segment, file, offset)
-        return self._worker.call("streams.sender:send_segment", arguments, None)
+        # Counted before they are written, so after a reset the count is an upper bound.
+        for item in items:
+            self._byte_counts[item.input_index] += item.segment.byte_count
+        arguments = (self._connection.index, items)
+        return self._worker.call("streams.sender:send_segments", arguments, None)
 
     async def _end_stream(self, function: str, *arguments: object) -> None:
         await self._worker.call(function, (self._connection.index, *arguments), None)

@@ -1,10 +1,9 @@
 """Moves one stream's rows through the node's scanners and its link, smallest stream first."""
 
 import asyncio
-import io
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
 
@@ -18,7 +17,7 @@ from consentry.runtime.preemption import PreemptedError
 from consentry.runtime.priority import Priority, PrioritySemaphore
 from consentry.workers.handle import WORKER_FAILURE_COUNT_MAX, WorkerHungError
 from consentry.workers.interface import Scan
-from consentry.workers.messages import MemoryLimitError, Segment, SegmentFile
+from consentry.workers.messages import MemoryLimitError, OutgoingSegment, SegmentFile
 
 # The link is shared by this many small streams at a time, or by a third as many bulk streams.
 # One stream alone would leave it idle during slow start, and whenever its receiver is busy.
@@ -28,17 +27,17 @@ _BULK_BYTES_MIN = 192 << 20  # Of all of the owner's part ranges
 # A byte of output also costs time on the link and at the escrow.
 _OUTPUT_RANK_FACTOR = 16
 _UNQUEUED_BYTES_MAX = 256 << 10  # Less than a round trip of the link's time
-_LINK_HOLD_SECONDS_MAX = 0.5  # For one segment. A slower receiver must not keep the link idle
+_LINK_HOLD_SECONDS_MAX = 0.5  # For one batch. A slower receiver must not keep the link idle
+# Each batch costs a round trip to the sender, which takes milliseconds on a busy host.
+_BATCH_BYTES = 1 << 20
+_BATCH_SEGMENT_COUNT_MAX = 128
 # After this long without output, a bulk stream queues with the small ones.
 _STARVATION_SECONDS = 60.0
 _STALL_CHECK_SECONDS = 2.0
 
 
-class SegmentWriter(Protocol):
-    def __call__(
-        self, input_index: int, file: io.FileIO, segment: Segment, offset: int
-    ) -> asyncio.Future[None]:
-        """Complete once the connection can take more."""
+# Its future completes once the connection can take more.
+BatchWriter = Callable[[Sequence[OutgoingSegment]], asyncio.Future[None]]
 
 
 class RowWriter(Protocol):
@@ -200,27 +199,31 @@ class Transfer:
 
 
 class LinkWriter:
-    """Writes one stream's segments, each in its turn on the node's link."""
+    """Writes one stream's segments, each batch in its turn on the node's link."""
 
     def __init__(
-        self, link: PrioritySemaphore, priority: Priority, write_segment: SegmentWriter
+        self, link: PrioritySemaphore, priority: Priority, write_batch: BatchWriter
     ) -> None:
         self.priority = priority
         self._link = link
-        self._write_segment = write_segment
+        self._write_batch = write_batch
         self._written_bytes = 0
 
     async def write_file(self, input_index: int, data: SegmentFile) -> None:
+        await self.write_files([(input_index, data)])
+
+    async def write_files(self, files: Iterable[tuple[int, SegmentFile]]) -> None:
+        """Each of `files` follows the index of its input."""
         link, priority, held_weight = self._link, self.priority, 0
         try:
-            for segment, offset in data.iter_segments():
-                self._written_bytes += segment.byte_count
+            for batch in _iter_batches(files):
+                self._written_bytes += sum(item.segment.byte_count for item in batch)
                 if self._written_bytes > _UNQUEUED_BYTES_MAX:
                     weight = _BULK_LINK_WEIGHT if priority.size >= _BULK_BYTES_MIN else 1
                     released_weight, held_weight = held_weight, 0
                     await link.acquire(priority, weight, released_weight)
                     held_weight = weight
-                written = self._write_segment(input_index, data.file, segment, offset)
+                written = self._write_batch(batch)
                 if held_weight and not await _finishes_in_time(written):
                     link.release(priority, held_weight)
                     held_weight = 0
@@ -228,6 +231,19 @@ class LinkWriter:
         finally:
             if held_weight:
                 link.release(priority, held_weight)
+
+
+def _iter_batches(files: Iterable[tuple[int, SegmentFile]]) -> Iterator[list[OutgoingSegment]]:
+    batch, byte_count = list[OutgoingSegment](), 0
+    for input_index, data in files:
+        for segment, offset in data.iter_segments():
+            byte_count += segment.byte_count
+            if batch and (byte_count > _BATCH_BYTES or len(batch) == _BATCH_SEGMENT_COUNT_MAX):
+                yield batch
+                batch, byte_count = [], segment.byte_count
+            batch.append(OutgoingSegment(input_index, data.file, segment, offset))
+    if batch:
+        yield batch
 
 
 async def _finishes_in_time(future: asyncio.Future[None]) -> bool:
