@@ -25,6 +25,16 @@ with one partition. Its last task goes through the same scheduler and the same `
 Building a graph takes 0.02 to 0.03 ms, verifying it 0.06 to 0.14 ms, and its digest 0.01 to 0.02 ms (`payee_risk` and `pass_through`, 200
 calls each). A small analysis uses about 1 s of CPU time, so none of them is cached.
 
+The scheduler does cost a small run something. These are the milliseconds of CPU time per analysis in two node processes, over 150 runs of one
+grouping at three owners. The commits before and after the change alternated, on a machine whose load varied:
+
+| | Escrow | Owner, whose code did not change | Ratio |
+|---|---|---|---|
+| Before | 13.1, 11.5, 8.3 | 8.5, 7.6, 5.4 | 1.54, 1.52, 1.55 |
+| After | 14.7, 10.9, 9.2 | 8.9, 6.4, 5.6 | 1.66, 1.70, 1.66 |
+
+So the escrow's node uses about 1 ms, or 9%, more per analysis. A shortcut for graphs without stages would be the second path again. No wave was compared.
+
 ## What the verifier catches
 
 `tests/simulation/alliance/test_graph_verification.py` breaks the passes in six ways: an undeclared table, key flow or key check, a dropped row
