@@ -1,8 +1,9 @@
 """Reads a run's result as one byte stream, across any number of failovers."""
 
 import asyncio
+import math
 import secrets
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator
 from contextlib import aclosing
 from typing import TYPE_CHECKING
 
@@ -10,73 +11,70 @@ import aiohttp
 
 from consentry.client.endpoint import Endpoint, NodeFaultError, Query
 from consentry.client.leases import Lease, read_clock
-from consentry.client.session import Deadline, Session, quote, restart_timeout
+from consentry.client.session import Deadline, Session, quote
 from consentry.client.worker_threads import run_in_thread
-from consentry.model.errors import ConsentryError, RunPendingError
+from consentry.model.errors import ConsentryError, RunPendingError, UnavailableError
 from consentry.runtime.tasks import wait_for_first
 
 if TYPE_CHECKING:
     import pyarrow
 
+STALL_SECONDS = 5.0
 RECEIPT_TIMEOUT_SECONDS = 600.0
 
 
 class _Download:
     """One HTTP request for the result, which is one delivery attempt at one node."""
 
-    def __init__(self, session: Session, endpoint: Endpoint, run_id: str) -> None:
+    def __init__(self, session: Session, endpoint: Endpoint, run_id: str, offset: int) -> None:
         self.endpoint = endpoint
         self._session = session
         self._path = f"/v1/runs/{quote(run_id)}/result"
         self._fetch_id: str | None = None  # Set while the node may hold an open fetch
         self._response: aiohttp.ClientResponse | None = None
         self._lease: Lease | None = None
-        self._offset = 0
+        self._offset = offset  # Every delivery of a run has the same bytes.
         self._unaccepted_chunks: list[bytes] = []  # They wait for a valid lease.
 
     @property
     def is_complete(self) -> bool:
         return self._response is not None and self._response.content.at_eof()
 
-    async def read(
-        self, offset: int, deadline: Deadline, on_skip: Callable[[], None]
-    ) -> bytes | None:
-        """Return bytes from `offset` on, or b"" at the end of a complete response.
+    async def read(self, deadline: Deadline, stall_seconds: float | None) -> bytes | None:
+        """Return the next bytes, or b"" at the end of a complete response.
 
         Returns None if bytes have arrived without a valid lease. Reading must continue, since the
         renewal may be queued behind them. The gateway pauses, so only bytes in transit accumulate.
+        Raises `TimeoutError` if nothing arrives for `stall_seconds`.
         """
         while self._response is None or self._lease is None:
-            await self._open(deadline)
+            wait_seconds = min(deadline.get_wait_seconds(), stall_seconds or math.inf)
+            async with asyncio.timeout(stall_seconds and stall_seconds + wait_seconds):
+                await self._open(wait_seconds, deadline)
         content, lease = self._response.content, self._lease
 
         async def receive_chunk() -> None:
-            # Every delivery of a run repeats the same stored bytes.
-            while True:
-                with self.endpoint.translate_errors():
-                    chunk = await content.readany()
-                start = max(offset - self._offset, 0)
-                self._offset += len(chunk)
-                if self._offset > offset or not chunk:
-                    return self._unaccepted_chunks.append(chunk[start:])
-                on_skip()
+            with self.endpoint.translate_errors():
+                self._unaccepted_chunks.append(await content.readany())
 
-        if not self._unaccepted_chunks:
-            await receive_chunk()
-        elif self.is_complete:
-            await lease.wait_until_valid()
-        else:
-            await wait_for_first([lease.wait_until_valid(), receive_chunk()])
+        async with asyncio.timeout(stall_seconds):
+            if not self._unaccepted_chunks:
+                await receive_chunk()
+            elif self.is_complete:
+                await lease.wait_until_valid()
+            else:
+                await wait_for_first([lease.wait_until_valid(), receive_chunk()])
         if not lease.is_valid():
             return None
         chunks, self._unaccepted_chunks = self._unaccepted_chunks, []
         return b"".join(chunks)
 
-    async def _open(self, deadline: Deadline) -> None:
+    async def _open(self, wait_seconds: float, deadline: Deadline) -> None:
         self._fetch_id = secrets.token_hex(16)
         query: Query = {
             "fetch_id": self._fetch_id,
-            "wait_seconds": deadline.get_wait_seconds(),
+            "wait_seconds": wait_seconds,
+            "offset": self._offset or None,
             "lease": "true",
         }
         requested_at = read_clock()
@@ -115,39 +113,37 @@ class ResultStream:
         self._offset = 0
         self._is_complete = False
         self._faulty_endpoints: set[Endpoint] = set()  # Since bytes were last accepted
+        # A single URL may be a load balancer, whose other nodes answer the probes of a paused one.
+        self._stall_seconds = STALL_SECONDS if len(session.endpoints) == 1 else None
 
     async def read(self, deadline: Deadline, *, is_per_wait: bool = False) -> bytes:
         """Return the next bytes, or none once the whole result has arrived.
 
-        With `is_per_wait`, bytes that repeat earlier ones or wait for a lease restart the wait.
+        With `is_per_wait`, bytes that wait for a lease restart the wait.
         """
         if self._is_complete:
             return b""
         timeout_seconds = deadline.get_timeout_seconds()
-        while (chunk := await self._read_once(deadline, timeout_seconds, is_per_wait)) is None:
+        while (chunk := await self._read_once(deadline, timeout_seconds)) is None:
             if not is_per_wait:
                 timeout_seconds = deadline.get_timeout_seconds()
         return chunk
 
-    async def _read_once(
-        self, deadline: Deadline, timeout_seconds: float, is_per_wait: bool
-    ) -> bytes | None:
+    async def _read_once(self, deadline: Deadline, timeout_seconds: float) -> bytes | None:
         current, self._download = self._download, None
         downloads = {current.endpoint: current} if current else {}
-        timeout = asyncio.timeout(None)
-
-        def extend_wait() -> None:
-            if is_per_wait:
-                restart_timeout(timeout, timeout_seconds)
 
         async def read_from(endpoint: Endpoint) -> tuple[_Download, bytes | None]:
             if endpoint not in downloads:
-                downloads[endpoint] = _Download(self._session, endpoint, self._run_id)
+                downloads[endpoint] = _Download(self._session, endpoint, self._run_id, self._offset)
             try:
                 download = downloads[endpoint]
-                return download, await download.read(self._offset, deadline, extend_wait)
+                return download, await download.read(deadline, self._stall_seconds)
             except Exception as error:
                 downloads.pop(endpoint).close()
+                if isinstance(error, TimeoutError) and self._stall_seconds:
+                    self._stall_seconds *= 2  # The node may only be slow.
+                    raise UnavailableError(f"the download from {endpoint.url} stalled") from None
                 if isinstance(error, NodeFaultError):
                     self._faulty_endpoints.add(endpoint)
                     if self._faulty_endpoints.issuperset(self._session.endpoints):
@@ -158,7 +154,6 @@ class ResultStream:
             self._download, chunk = await self._session.run(
                 read_from,
                 timeout_seconds,
-                timeout=timeout,
                 first=current.endpoint if current else None,
             )
         finally:

@@ -212,13 +212,12 @@ class Session:
         timeout_seconds: float | None = None,
         *,
         first: Endpoint | None = None,
-        timeout: asyncio.Timeout | None = None,
     ) -> ResultT:
         """Return the first outcome of `operation` that is not an `UnavailableError`.
 
         It starts at another node whenever it fails or its node goes silent. A silent node may only
         be slow, so its attempt continues until there is an outcome. `timeout_seconds` defaults to
-        the session's, and may be `math.inf`. A caller that passes `timeout` can reschedule it.
+        the session's, and may be `math.inf`.
         """
         if self._is_closed:
             raise ConsentryError("the client is closed")
@@ -226,10 +225,9 @@ class Session:
             timeout_seconds = self.timeout_seconds
         attempts: dict[asyncio.Task[ResultT], Endpoint] = {}
         errors: dict[Endpoint, UnavailableError] = {}
-        timeout = timeout or asyncio.timeout(None)
+        timeout = asyncio.timeout(None if timeout_seconds == math.inf else timeout_seconds)
         try:
             async with timeout:
-                restart_timeout(timeout, timeout_seconds)
                 return await self._hedge(operation, first, attempts, errors)
         except TimeoutError:
             if not timeout.expired():
@@ -319,11 +317,6 @@ class Session:
         for endpoint in self.endpoints:
             endpoint.cancel_probe()
         await self._http.close()
-
-
-def restart_timeout(timeout: asyncio.Timeout, seconds: float) -> None:
-    if seconds != math.inf and not timeout.expired():
-        timeout.reschedule(asyncio.get_running_loop().time() + seconds)
 
 
 async def _run_after(

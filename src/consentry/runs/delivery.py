@@ -1,48 +1,33 @@
-"""The gateway's side of a fetch: fresh permits, then a relay that keeps no copy."""
+"""Authorizes and opens the fetches of a gateway, and records their receipts."""
 
-import asyncio
-import math
 import re
 from collections import Counter
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
-from dataclasses import dataclass, field
 
-from consentry.consent.messages import CheckMajority, CheckReceipts, EndDelivery
-from consentry.consent.permits.attempts import Attempts, HeldAttempt, MemberUnavailableError
+from consentry.consent.messages import CheckReceipts
+from consentry.consent.permits.attempts import Attempts
 from consentry.consent.resources import Resources
-from consentry.escrow.messages import DeliveryClosedError, OpenDelivery, ReadDelivery, ResultChunk
 from consentry.escrow.waits import get_wait_reason
 from consentry.ledger.interface import Record
 from consentry.model.errors import (
-    AuthenticationError,
     ConflictError,
-    ConsentryError,
     InvalidRequestError,
-    OverloadedError,
     RefusalReason,
     RefusedError,
     UnavailableError,
 )
 from consentry.model.identity import NodeId, User
-from consentry.protocol.leases import LEASE_SECONDS, LEASE_WAIT_SECONDS, compute_lease_seconds
 from consentry.runs.coordination import Coordinator, RunReport, create_not_recipient_error
+from consentry.runs.fetch import Fetch
 from consentry.runs.refusals import check_final_refusal, record_refusal
-from consentry.runtime.tasks import Backoff, gather_or_cancel, wait_for_first
-from consentry.transport.hedging import call_from_node, hedge, rank_from_node
-from consentry.transport.interface import Peer, Request
-from consentry.wire.consent import DeliveryEnd
+from consentry.runtime.tasks import wait_for_first
+from consentry.transport.interface import Peer
 from consentry.wire.contract import is_recipient
-from consentry.wire.runs import ResultReference, get_requester
+from consentry.wire.runs import ResultReference
 from consentry.wire.views import RunStatus
 
 _RECEIPT_PREFIX = "receipt/"
-_ATTEMPTS_PER_CHUNK = 4
 _COMMIT_TIMEOUT_SECONDS = 5.0
-_CHUNK_TIMEOUT_SECONDS = 60.0
-_TOKEN_CHECK_SECONDS = 0.25
-_RENEWAL_INTERVAL_SECONDS = LEASE_SECONDS / 3
-_RENEWAL_TIMEOUT_SECONDS = 120.0  # Closes a fetch that is paused, or has sent every byte
 
 
 def _get_receipt_key(recipient: str, fetch_id: str) -> str:
@@ -54,341 +39,6 @@ def _get_receipt_key(recipient: str, fetch_id: str) -> str:
 def _check_refusal(status: RunStatus) -> None:
     if status.reason is not None:
         raise RefusedError(status.reason, status.member, status.message or "")
-
-
-@dataclass(slots=True)
-class _Delivery:
-    """One attempt of a fetch."""
-
-    held: HeldAttempt
-    sender: NodeId | None = None
-    stream_key: str = ""
-    # Chunk requests without a reply, by node and by the node's reset count at the request
-    unanswered: Counter[tuple[NodeId, int]] = field(default_factory=Counter)
-
-
-class Fetch:
-    """One client connection. Each of its attempts stays open until it and its lease have ended."""
-
-    def __init__(
-        self,
-        resources: Resources,
-        attempts: Attempts,
-        status: RunStatus,
-        result: ResultReference,
-        recipient: str,
-        fetch_id: str,
-        proxy: str | None,
-        reset_client: Callable[[], None],
-        on_end: Callable[[], object],
-        wait_for_commit: Callable[[], Awaitable[None]],
-        unavailable_members: set[str],
-        reset_counts: Counter[NodeId],
-        has_escrow_majority: bool,
-        is_schema_only: bool,
-    ) -> None:
-        self._is_schema_only = is_schema_only
-        self._has_escrow_majority = has_escrow_majority  # Evidence for the first attempt only
-        self._reset_counts = reset_counts
-        self._unavailable_members = unavailable_members
-        self._wait_for_commit = wait_for_commit
-        self._resources = resources
-        self._attempts = attempts
-        self._status = status
-        self.result = result
-        self._recipient = recipient
-        self._fetch_id = fetch_id
-        self._reset_client = reset_client
-        self._proxy = proxy
-        self._on_end = on_end
-        self._deliveries: list[_Delivery] = []
-        self._buffered: ResultChunk | None = None
-        self._chunk_index = 0
-        self._may_have_unsent_bytes = False
-        self._has_relayed_all = False
-        self._closed = asyncio.Event()
-        self._loop = asyncio.get_running_loop()
-        self._lease_granted_at = -math.inf
-        self._is_paused = False
-        self._lease_changed = asyncio.Event()
-        self._lease_timer: asyncio.TimerHandle | None = None
-
-    @property
-    def is_closed(self) -> bool:
-        return self._closed.is_set()
-
-    async def prefetch_chunk(self) -> None:
-        """Obtain the next chunk, with a new attempt if the current one fails."""
-        if self._buffered is None:
-            chunk = await wait_for_first([self._raise_when_closed(), self._obtain_chunk()])
-            self._check_open()
-            self._buffered = chunk
-
-    async def read_chunk(self) -> bytes:
-        """Return the next bytes of the Arrow IPC stream, or b"" after the last."""
-        if self._has_relayed_all:
-            return b""
-        await self._wait_while_paused()
-        await self.prefetch_chunk()
-        chunk, self._buffered = self._buffered, None
-        assert chunk is not None
-        self._chunk_index += 1
-        self._may_have_unsent_bytes = True
-        self._has_relayed_all = chunk.is_last
-        return chunk.data
-
-    def abort_if_unauthorized(self, check_token: Callable[[], Awaitable[None]]) -> None:
-        """Discard the buffered bytes too, once `check_token` raises `AuthenticationError`."""
-
-        async def watch_token() -> None:
-            while not self.is_closed:
-                try:
-                    await check_token()
-                except AuthenticationError:
-                    self.abort()
-                except UnavailableError:
-                    pass  # The check before the next chunk ends the download.
-                await asyncio.sleep(_TOKEN_CHECK_SECONDS)
-
-        self._resources.tasks.start(watch_token())
-
-    def grant_lease(self, received_at: float) -> float:
-        """Return the duration of the lease for a request that has arrived by `received_at`."""
-        self._check_open()
-        self._lease_granted_at = self._loop.time()
-        self._lease_changed.set()
-        return compute_lease_seconds(received_at, self._lease_granted_at)
-
-    def set_paused(self, is_paused: bool) -> None:
-        self._is_paused = is_paused
-        self._lease_changed.set()
-
-    async def _wait_while_paused(self) -> None:
-        """A renewal may be late because it is queued behind the result, so let that queue drain."""
-        while not self.is_closed and self._lease_granted_at > -math.inf:
-            if not self._is_paused and self._loop.time() < self._lease_granted_at + LEASE_SECONDS:
-                return
-            self._lease_changed.clear()
-            try:
-                async with asyncio.timeout(_RENEWAL_TIMEOUT_SECONDS):
-                    await self._lease_changed.wait()
-            except TimeoutError:
-                self.abort()  # An idle connection does not reveal that its client has died.
-
-    async def wait_for_renewal_time(self) -> None:
-        """Return early if the fetch closes, so that its client can send the receipt at once."""
-        with suppress(TimeoutError):
-            async with asyncio.timeout_at(self._lease_granted_at + _RENEWAL_INTERVAL_SECONDS):
-                await self._closed.wait()
-
-    def accept_receipt(self) -> None:
-        """End the fetch and its lease, because the client accepts no more bytes."""
-        self._lease_granted_at = -math.inf
-        if self.is_closed:
-            self._end_after_lease()
-        elif self._has_relayed_all:
-            self.close()
-        else:
-            self.abort()
-
-    def end_response(self) -> None:
-        """Note that this machine holds no written byte any more."""
-        self._may_have_unsent_bytes = False
-        # A proxy may hold the rest of the result, for which the client still renews its lease.
-        deadline = self._lease_granted_at + _RENEWAL_TIMEOUT_SECONDS
-        if self._has_relayed_all and not self.is_closed and self._loop.time() < deadline:
-            self._set_lease_timer(self._loop.call_at(deadline, self.end_response))
-        else:
-            self.close()
-
-    def abort(self) -> None:
-        if self._may_have_unsent_bytes and not self._closed.is_set():
-            self._reset_client()
-        self.close()
-
-    def close(self) -> None:
-        """Relay no more chunks and grant no more leases. No written byte may still be unsent."""
-        if not self._closed.is_set():
-            self._closed.set()
-            self._lease_changed.set()
-            self._buffered = None
-            self._end_after_lease()
-
-    def _end_after_lease(self) -> None:
-        """P2: until its lease ends, the client would accept the bytes that a proxy holds."""
-        expires_at = self._lease_granted_at + LEASE_WAIT_SECONDS
-        if self._loop.time() < expires_at:
-            self._set_lease_timer(self._loop.call_at(expires_at, self._end_after_lease))
-            return
-        self._set_lease_timer(None)
-        self._on_end()
-        for delivery in self._deliveries:
-            self._end_delivery(delivery)
-
-    def _set_lease_timer(self, timer: asyncio.TimerHandle | None) -> None:
-        if self._lease_timer is not None:
-            self._lease_timer.cancel()
-        self._lease_timer = timer
-
-    def _check_open(self) -> None:
-        if self._closed.is_set():
-            # Retryable: the permits of the next fetch give the authoritative refusal.
-            raise UnavailableError("the fetch was stopped")
-
-    async def _raise_when_closed(self) -> ResultChunk:
-        while True:
-            await self._closed.wait()
-            self._check_open()
-
-    async def _obtain_chunk(self) -> ResultChunk:
-        if self._deliveries and (current := self._deliveries[-1]).sender is not None:
-            with suppress(UnavailableError):
-                return await wait_for_first(
-                    [self._continue_delivery(current), self._raise_when_silent(current.sender)]
-                )
-        backoff = Backoff(self._resources.environment.random, initial_seconds=0.01)
-        for _ in range(_ATTEMPTS_PER_CHUNK - 1):
-            with suppress(UnavailableError):
-                return await self._start_delivery()
-            await backoff.sleep()
-        return await self._start_delivery()
-
-    async def _raise_when_silent(self, node: NodeId) -> ResultChunk:
-        await asyncio.sleep(1.0)
-        await self._resources.transport.wait_until_silent(node)
-        raise UnavailableError(f"{node} is silent")
-
-    async def _continue_delivery(self, delivery: _Delivery) -> ResultChunk:
-        assert delivery.sender is not None
-        request = ReadDelivery(delivery.stream_key, self._chunk_index)
-        return await self._request_chunk(delivery, delivery.sender, request)
-
-    def _register_delivery(self) -> _Delivery:
-        result = self.result
-
-        async def stop_attempt() -> None:
-            self.abort()
-
-        held = self._attempts.register_attempt(
-            result.approvers,
-            stop_attempt,
-            kind="delivery",
-            contract_id=self._status.executed_contract_id,
-            run_id=self._status.run_id,
-            slot=result.slot,
-            escrow=result.escrow,
-            origin_ids=result.origin_ids,
-            result_id=result.result_id,
-            fetch_id=self._fetch_id,
-            recipient=self._recipient,
-            proxy=self._proxy,
-        )
-        return _Delivery(held)
-
-    async def _start_delivery(self) -> ResultChunk:
-        escrow_node = await self._check_members()
-        self._check_open()
-        delivery = self._register_delivery()
-        held, transport = delivery.held, self._resources.transport
-        self._deliveries.append(delivery)
-        try:
-            await self._acquire_permits(held)
-        except ConsentryError as error:
-            if isinstance(error, MemberUnavailableError):
-                self._unavailable_members.add(error.member)
-            self._check_open()
-            self._deliveries.remove(delivery)  # No byte was requested under it.
-            self._end_delivery(delivery)
-            if isinstance(error, RefusedError):
-                # P4: a refusal is final, and the run may commit a result of another escrow.
-                await self._wait_for_commit()
-            raise
-        request = OpenDelivery(held.permit_set, self._chunk_index, self._is_schema_only)
-
-        async def open_at_node(node: NodeId) -> tuple[NodeId, ResultChunk]:
-            return node, await self._request_chunk(delivery, node, request)
-
-        nodes = rank_from_node(transport, escrow_node)
-        delivery.sender, chunk = await hedge(transport, nodes, open_at_node)
-        delivery.stream_key = chunk.stream_key
-        return chunk
-
-    async def _check_members(self) -> NodeId:
-        """Return a node of the escrow, once no outage is known that would waste the permits.
-
-        Only the escrow can close a delivery's permits, so none is taken while it has no majority.
-        """
-        result, transport = self.result, self._resources.transport
-
-        async def check_member(first: NodeId) -> NodeId:
-            # The escrow verifies each approver's permit with the key in its roster.
-            signers = result.approvers if first.member == result.escrow else ()
-
-            async def check_node(node: NodeId) -> NodeId:
-                await transport.call(node, CheckMajority(tuple(item.member for item in signers)))
-                return node
-
-            try:
-                node = await hedge(transport, rank_from_node(transport, first), check_node)
-            except UnavailableError as error:
-                if get_wait_reason(error) == "roster":
-                    raise
-                message = f"no majority of the nodes of {first.member} answers: {error}"
-                raise UnavailableError(message) from None
-            self._unavailable_members.discard(first.member)
-            return node
-
-        nodes = [NodeId(result.escrow, result.node_index)]
-        nodes += [node for node in result.approvers if node.member in self._unavailable_members]
-        has_escrow_majority, self._has_escrow_majority = self._has_escrow_majority, False
-        if has_escrow_majority and len(nodes) == 1:
-            return nodes[0]
-        return (await gather_or_cancel(map(check_member, nodes)))[0]
-
-    async def _acquire_permits(self, held: HeldAttempt) -> None:
-        """The requester's member permits only the committed result. The others need not wait."""
-        requester = get_requester(self._status.run_id)
-
-        async def acquire_after_commit() -> None:
-            await self._wait_for_commit()
-            await self._attempts.acquire_permits(held, [requester])
-
-        others = [member for member in held.approvers if member != requester]
-        await gather_or_cancel(
-            [acquire_after_commit(), self._attempts.acquire_permits(held, others)]
-        )
-
-    async def _request_chunk(
-        self, delivery: _Delivery, node: NodeId, request: Request[ResultChunk]
-    ) -> ResultChunk:
-        self._check_open()
-        connection = node, self._reset_counts[node]
-        delivery.unanswered[connection] += 1
-        try:
-            chunk = await self._resources.transport.call(node, request, _CHUNK_TIMEOUT_SECONDS)
-        except (DeliveryClosedError, OverloadedError):  # Unlike after a timeout, no chunk follows.
-            delivery.unanswered[connection] -= 1
-            raise
-        delivery.unanswered[connection] -= 1
-        return chunk
-
-    def _end_delivery(self, delivery: _Delivery) -> None:
-        # A sender that answers later then has nothing to write to.
-        for node, reset_count in +delivery.unanswered:
-            # After another reset, this one would only break the requests of other fetches.
-            if reset_count == self._reset_counts[node]:
-                self._reset_counts[node] += 1
-                self._resources.transport.reset_deliveries(node)
-        self._attempts.remove_attempt(delivery.held)
-        if delivery.held.grants:
-            self._resources.tasks.start(self._return_permits(delivery))
-
-    async def _return_permits(self, delivery: _Delivery) -> None:
-        """Return them through the escrow, without whose fence no issuer closes a permit."""
-        sender = delivery.sender or NodeId(self.result.escrow, self.result.node_index)
-        end = self._resources.signer.sign(DeliveryEnd(delivery.held.attempt_id))
-        request = EndDelivery(delivery.held.attempt, delivery.held.list_variants(), end.signature)
-        await call_from_node(self._resources.transport, sender, request)
 
 
 class Deliveries:
@@ -412,6 +62,7 @@ class Deliveries:
         fetch_id: str,
         reset_client: Callable[[], None],
         proxy: str | None = None,
+        offset: int = 0,
         *,
         is_schema_only: bool = False,
     ) -> Fetch:
@@ -455,6 +106,7 @@ class Deliveries:
             self._reset_counts,
             driver is not None and driver.claim_majority_evidence(result),
             is_schema_only,
+            offset,
         )
         try:
             await self._prefetch_first_chunk(fetch, report)

@@ -7,7 +7,7 @@ from weakref import WeakValueDictionary
 from consentry.consent.resources import Resources
 from consentry.model.errors import NotFoundError
 from consentry.model.identity import NodeId
-from consentry.runs.delivery import Fetch
+from consentry.runs.fetch import Fetch
 from consentry.transport.interface import Peer, Request
 from consentry.wire.api import LeaseGrant
 

@@ -9,6 +9,7 @@ from consentry.wire.holds import HoldId
 from consentry.wire.part_statistics import ColumnStatistics
 from consentry.wire.versions import VersionRange
 
+RESULT_CHUNK_BYTES = 1 << 20  # Every chunk of a result but the last has this size
 DISK_RESERVE_BYTES = 1 << 30  # Free space that jobs and their results leave to the ledger
 
 

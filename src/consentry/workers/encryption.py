@@ -14,13 +14,12 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from consentry.model.errors import UnavailableError
-from consentry.wire.storage import ResultPartition
+from consentry.wire.storage import RESULT_CHUNK_BYTES, ResultPartition
 from consentry.workers.messages import ObjectFile, ObjectSummary
 
 FORMAT_VERSION = 1
 HEADER = b"CONSENTRY-OBJECT" + struct.pack("<Q", FORMAT_VERSION)
 TAG_BYTES = 16
-RESULT_CHUNK_BYTES = 1 << 20  # Every record of a result but the last has this size
 
 _NONCE = struct.Struct("<QI")
 

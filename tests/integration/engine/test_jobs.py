@@ -30,7 +30,8 @@ from consentry.model.errors import (
 )
 from consentry.wire.contract import Conditions
 from consentry.wire.saved_steps import DamagedStepError
-from consentry.workers.encryption import HEADER, RESULT_CHUNK_BYTES, TAG_BYTES
+from consentry.wire.storage import RESULT_CHUNK_BYTES
+from consentry.workers.encryption import HEADER, TAG_BYTES
 from consentry.workers.interface import Scan, StagedInput, StepInput
 from tests.support.engine import (
     create_part_files,

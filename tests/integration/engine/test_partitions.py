@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from consentry.ir.graph import ResultPartitioning
 from consentry.model.errors import RefusalReason, RefusedError
 from consentry.wire.contract import Conditions, Function
-from consentry.workers.encryption import RESULT_CHUNK_BYTES
+from consentry.wire.storage import RESULT_CHUNK_BYTES
 from tests.support.engine import open_workspace, stage_job
 
 MEMBERS = ("bank_01", "bank-01", "bank_02", "bank_09")

@@ -123,7 +123,7 @@ async def fetch_uncommitted_result(seed):
 def test_refusal_of_an_uncommitted_result_is_not_reported():
     for seed in range(4):
         run_simulation(fetch_uncommitted_result(seed))
-    edit = Edit("runs.delivery:Fetch._start_delivery", "isinstance(error, RefusedError)", "False")
+    edit = Edit("runs.fetch:Fetch._start_delivery", "isinstance(error, RefusedError)", "False")
     with apply_mutation([edit]), pytest.raises(Violation, match="a fetch succeeded after"):
         run_simulation(fetch_uncommitted_result(0))
 

@@ -101,7 +101,8 @@ class StubLedger:
 
 
 class StubFetch:
-    def __init__(self, member, node, fetch_id, reset_client):
+    def __init__(self, member, node, fetch_id, reset_client, offset):
+        self.offset = offset
         self.member = member
         self.node = node
         self.fetch_id = fetch_id
@@ -113,9 +114,13 @@ class StubFetch:
         pass
 
     async def read_chunk(self):
+        chunks, skipped_bytes = self.member.chunks, 0 if self.chunk_index else self.offset
+        while skipped_bytes and skipped_bytes >= len(chunks[self.chunk_index]):
+            skipped_bytes -= len(chunks[self.chunk_index])
+            self.chunk_index += 1
         await self.member.before_chunk(self)
         self.chunk_index += 1
-        return b"".join(self.member.chunks[self.chunk_index - 1 : self.chunk_index])
+        return b"".join(chunks[self.chunk_index - 1 : self.chunk_index])[skipped_bytes:]
 
     def close(self):
         self.is_closed = True
@@ -226,12 +231,12 @@ class StubNode:
             waiting_for=("bank_02",) if self.member.state == "running" else (),
         )
 
-    async def open_fetch(self, user, run_id, fetch_id, reset_client, proxy):
+    async def open_fetch(self, user, run_id, fetch_id, reset_client, proxy, offset):
         if self.member.state == "refused":
             raise RefusedError(RefusalReason.REVOKED, "bank_02", "bank_02 revoked the contract")
         if self.member.state != "ready":
             raise ConflictError("the run is not finished")
-        self.member.fetches.append(StubFetch(self.member, self, fetch_id, reset_client))
+        self.member.fetches.append(StubFetch(self.member, self, fetch_id, reset_client, offset))
         return self.member.fetches[-1]
 
     async def wait_for_result(self, user, run_id, wait_seconds):

@@ -60,7 +60,7 @@ def test_request_is_repeated_when_only_its_connection_is_dropped(
         assert client.submit(CONTRACT).state == "ready"
 
 
-def test_repeated_bytes_after_a_failover_count_as_progress(member, client):
+def test_download_resumes_at_its_offset_after_a_failover(member, client):
     async def fail_late_then_send_slowly(fetch):
         if fetch is not member.fetches[0]:
             await asyncio.sleep(0.5)
@@ -70,6 +70,7 @@ def test_repeated_bytes_after_a_failover_count_as_progress(member, client):
 
     member.before_chunk = fail_late_then_send_slowly
     assert sum(map(len, client.submit(CONTRACT).iter_batches(3))) == 1000
+    assert [item.offset for item in member.fetches] == [0, sum(map(len, member.chunks[:10]))]
 
 
 def test_waiting_stream_occupies_no_thread_of_the_default_executor(member):

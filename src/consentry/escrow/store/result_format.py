@@ -4,7 +4,8 @@ import io
 
 import pyarrow
 
-from consentry.workers.encryption import RESULT_CHUNK_BYTES, ObjectWriter
+from consentry.wire.storage import RESULT_CHUNK_BYTES
+from consentry.workers.encryption import ObjectWriter
 from consentry.workers.messages import ObjectFile, ObjectSummary
 
 

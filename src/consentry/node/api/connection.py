@@ -8,7 +8,7 @@ from typing import cast
 
 from aiohttp import web
 
-from consentry.runs.delivery import Fetch
+from consentry.runs.fetch import Fetch
 from consentry.streams.sockets import disconnect_socket
 
 _POLL_SECONDS_MIN = 0.02

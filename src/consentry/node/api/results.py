@@ -19,7 +19,7 @@ from consentry.node.api.authenticator import get_bearer_token
 from consentry.node.api.connection import ClientConnection
 from consentry.node.api.routing import Call, Router
 from consentry.node.authentication import TOKEN_PREFIX
-from consentry.runs.delivery import Fetch
+from consentry.runs.fetch import Fetch
 from consentry.wire.api import (
     ARROW_STREAM_MEDIA_TYPE,
     FETCH_ID_HEADER,
@@ -39,6 +39,7 @@ _RESULT_HEADERS = {
 }
 
 FetchId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$", max_length=32)]
+Offset = Annotated[int, msgspec.Meta(ge=0, lt=1 << 53)]
 LeaseId = Annotated[str, msgspec.Meta(pattern="^[0-9]-[0-9a-f]{32}$", max_length=34)]
 
 
@@ -49,6 +50,7 @@ async def fetch_result(
     wait_seconds: WaitSeconds = 0,
     fetch_id: FetchId | None = None,
     lease: bool = False,
+    offset: Offset = 0,
 ) -> web.StreamResponse:
     """Stream a run's result in Arrow's IPC format, after waiting up to `wait_seconds` for it.
 
@@ -57,6 +59,7 @@ async def fetch_result(
     for each request, that names it in a receipt. With `lease`, the headers `Consentry-Lease-Id` and
     `Consentry-Lease-Seconds` grant a lease, outside of which the client must accept no byte. A
     request that shows a proxy is refused, unless it comes from one of the node's `trusted_proxies`.
+    `offset` omits that many bytes, to resume a download.
     """
     received_at = asyncio.get_running_loop().time()
     if call.request.version < HttpVersion11:
@@ -67,7 +70,7 @@ async def fetch_result(
     connection = call.request.protocol
     assert isinstance(connection, ClientConnection)
     fetch_id = fetch_id or call.context.environment.create_id()
-    fetch, started_at = await _open_fetch(call, connection, run_id, fetch_id, wait_seconds)
+    fetch, started_at = await _open_fetch(call, connection, run_id, fetch_id, wait_seconds, offset)
     connection.add_fetch(fetch)
     headers = {**_RESULT_HEADERS, FETCH_ID_HEADER: fetch_id}
     try:
@@ -122,7 +125,12 @@ async def _check_api_token(call: Call) -> None:
 
 
 async def _open_fetch(
-    call: Call, connection: ClientConnection, run_id: str, fetch_id: str, wait_seconds: float
+    call: Call,
+    connection: ClientConnection,
+    run_id: str,
+    fetch_id: str,
+    wait_seconds: float,
+    offset: int,
 ) -> tuple[Fetch, float]:
     """Return the fetch, and the time at which its wait for the run ended."""
     services, proxy = call.context.services, _find_trusted_proxy(call)
@@ -130,7 +138,7 @@ async def _open_fetch(
     async def open_as(user: User) -> tuple[Fetch, float]:
         started_at = time.monotonic()
         fetch = await services.deliveries.open_fetch(
-            user, run_id, fetch_id, connection.reset, proxy
+            user, run_id, fetch_id, connection.reset, proxy, offset
         )
         return fetch, started_at
 

@@ -68,7 +68,7 @@ MUTATIONS = {
         scenarios.revoke_with_buffered_chunk,
         escrow_connection_not_reset=[
             Edit(
-                "runs.delivery:Fetch._end_delivery",
+                "runs.fetch:Fetch._end_delivery",
                 "self._resources.transport.reset_deliveries(node)",
                 "pass",
             ),

@@ -112,7 +112,7 @@ LEASE_SCENARIOS = [
     forget_permit_while_proxy_holds_result,
 ]
 _ATTEMPTS = "consent.permits.attempts:Attempts"
-_END = "runs.delivery:Fetch._end_after_lease"
+_END = "runs.fetch:Fetch._end_after_lease"
 MUTATIONS = {
     **group_mutations(
         revoke_while_proxy_holds_result,
@@ -129,7 +129,7 @@ MUTATIONS = {
         revoke_while_client_renews_lease,
         stopped_fetch_renews_lease=[
             Edit("runs.leases:Leases._renew_local_lease", "or fetch.is_closed", ""),
-            Edit("runs.delivery:Fetch.grant_lease", "self._check_open()", "pass"),
+            Edit("runs.fetch:Fetch.grant_lease", "self._check_open()", "pass"),
             Edit(_END, "expires_at, self._end_after_lease", "expires_at, self.accept_receipt"),
         ],
         renewal_not_awaited=[

@@ -94,7 +94,7 @@ MUTATIONS = {
     **group_mutations(
         scenarios.revoke_with_buffered_chunk,
         gateway_keeps_client_connection=[
-            Edit("runs.delivery:Fetch.abort", "self._reset_client()", "pass")
+            Edit("runs.fetch:Fetch.abort", "self._reset_client()", "pass")
         ],
     ),
     **group_mutations(
