@@ -99,7 +99,7 @@ def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, G
     pin = _check_pin(issuer, attempt, state.pin)
     #    A purge bars executions on them, and stops those that its `revoke` finds.
     snapshot_ids = pin.snapshots.values() if attempt.kind == "execution" else ()
-    _check_unpurged(issuer, snapshot_ids, state.stored_keys)
+    _check_unpurged(request, snapshot_ids, state.stored_keys)
     # 3. P4: the requester's member executes only open runs, and delivers only the one outcome.
     if issuer == contract.requester:
         _check_outcome(attempt, state.outcome)
@@ -242,12 +242,16 @@ def _check_pin(issuer: str, attempt: Attempt, pin: SlotRecord | None) -> SlotRec
     return pin
 
 
-def _check_unpurged(issuer: str, snapshot_ids: Iterable[str], stored_keys: Sequence[str]) -> None:
+def _check_unpurged(
+    request: PermitRequest, snapshot_ids: Iterable[str], stored_keys: Sequence[str]
+) -> None:
     if any(get_purge_key(snapshot_id) in stored_keys for snapshot_id in snapshot_ids):
+        is_attaching = bool(request.contract.attached_runs)
         raise RefusedError(
             RefusalReason.INPUT_UNAVAILABLE,
-            issuer,
-            f"{issuer} has purged rows of a snapshot that the run pinned. Start a new run.",
+            request.issuer,
+            f"{request.issuer} has purged rows of a snapshot that the run pinned. "
+            + ("Compute its attached runs again." if is_attaching else "Start a new run."),
         )
 
 
@@ -286,7 +290,8 @@ def _check_attached_origin(
     """Unlike a saved step, an attached run cannot be computed again, so this refuses the run."""
     issuer, origin, decision = request.issuer, approval.contract, approval.decision
     if decision is None:
-        raise create_revoked_error(issuer, None)
+        message = f"the policy of {issuer} no longer approves a contract behind an attached run"
+        raise RefusedError(RefusalReason.REVOKED, issuer, message)
     _check_decision(issuer, request.attempt, decision, state.stored_keys)
     if request.attempt.kind == "execution":
         check_unexpired(issuer, state.now, get_coverage_end(origin))

@@ -54,8 +54,10 @@ def describe_result(schema_message: bytes) -> tuple[Column, ...]:
         except (duckdb.Error, pyarrow.ArrowException, OSError) as error:
             cause = str(error).splitlines()[0]
             raise InvalidRequestError(f"SQL cannot read the result: {cause}") from None
-    names = ["owner" if name.lower() == OWNER_COLUMN_NAME else name for name in schema.names]
-    return tuple(map(Column, deduplicate_names(names), types))
+    names = deduplicate_names(schema.names)
+    owner_name = deduplicate_names([*names, "owner"])[-1]  # Another column keeps that name.
+    names = [owner_name if name.lower() == OWNER_COLUMN_NAME else name for name in names]
+    return tuple(map(Column, names, types))
 
 
 def _describe_query(cursor: database.Cursor, sql: str) -> tuple[Column, ...]:

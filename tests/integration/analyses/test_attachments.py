@@ -141,6 +141,12 @@ def test_frame_and_result_keep_their_values_and_order(alliance):
     assert fetch_rows(alliance, "FROM attached.a", {"a": frame.slice(0, 0)}) == []
 
 
+def test_column_named_owner_keeps_its_name(alliance):
+    first = submit(alliance, "SELECT DISTINCT _owner, 7 AS owner FROM alliance.payments ORDER BY 1")
+    sql = "SELECT owner, owner_1 FROM attached.a LIMIT 1"
+    assert fetch_rows(alliance, sql, {"a": first}) == [{"owner": 7, "owner_1": "bank_02"}]
+
+
 def test_frame_of_a_million_rows_is_the_limit(alliance):
     frame = pandas.DataFrame({"account_id": range(1_000_001), "label": "secret_a"})
     assert fetch_rows(alliance, JOIN_SQL, {"suspects": frame[:-1]})[0]["total"] == 24500
