@@ -1,5 +1,6 @@
 """Converts and describes attachments. This module runs in engine workers."""
 
+import csv
 import os
 from collections.abc import Iterable
 from pathlib import Path
@@ -36,7 +37,7 @@ def convert_frame(path: str) -> tuple[PartDescription, str]:
             database.set_lossless_export(True)
             reader = database.open_reader(cursor, sql, {})
             row_count, data = _encode_frame(reader.schema, reader)
-        except (duckdb.Error, pyarrow.ArrowException, OSError) as error:
+        except (duckdb.Error, pyarrow.ArrowException, OSError, csv.Error, UnicodeError) as error:
             cause = str(error).splitlines()[0].replace(path, "frame")
             raise InvalidRequestError(f"cannot read the frame: {cause}") from None
     Path(path).write_bytes(data)
@@ -66,24 +67,30 @@ def _describe_query(cursor: database.Cursor, sql: str) -> tuple[Column, ...]:
 
 def _format_csv_query(cursor: database.Cursor, path: str) -> str:
     """A column gets a type only if that spells every value as the file does."""
+    with open(path, encoding="utf-8-sig", newline="") as file:
+        if not (header := next(csv.reader(file), None)):
+            raise InvalidRequestError("cannot read the frame: expected Parquet, or a CSV header")
+    check_column_names(header)
+    columns = ", ".join(f"{quote_literal(name)}: 'VARCHAR'" for name in header)
     source = (
-        f"read_csv({quote_literal(path)}, header = true, all_varchar = true, delim = ',', skip = 0,"
-        " quote = '\"', escape = '\"', comment = '', hive_partitioning = false)"
+        f"read_csv({quote_literal(path)}, columns = {{{columns}}}, header = true, "
+        "auto_detect = false, quote = '\"', escape = '\"', hive_partitioning = false)"
     )
-    names = [column.name for column in _describe_query(cursor, f"FROM {source}")]
-    check_column_names(names)
     items = []
-    for name in map(quote_identifier, names):
-        tests = (
-            f"bool_and(TRY_CAST({name} AS {type_name})::VARCHAR IS NOT DISTINCT FROM {name})"
-            for type_name in _CSV_TYPES
-        )
-        sql = f"SELECT {', '.join(tests)} FROM {source} WHERE {name} IS NOT NULL"
-        fits = zip(_CSV_TYPES, cursor.execute(sql).fetchall()[0], strict=True)
-        items.append(
-            f"{name}::{next((t for t, is_exact in fits if is_exact), 'VARCHAR')} AS {name}"
-        )
+    for name in map(quote_identifier, header):
+        has_value = cursor.execute(
+            f"SELECT 1 FROM {source} WHERE {name} NOTNULL LIMIT 1"
+        ).fetchall()
+        types = (item for item in _CSV_TYPES if has_value and _has_type(cursor, source, name, item))
+        type_name = next(types, "VARCHAR")
+        items.append(f"{name}::{type_name} AS {name}")
     return f"SELECT {', '.join(items)} FROM {source}"
+
+
+def _has_type(cursor: database.Cursor, source: str, name: str, type_name: str) -> bool:
+    """Most columns end the scan at their first row."""
+    test = f"TRY_CAST({name} AS {type_name})::VARCHAR IS DISTINCT FROM {name}"
+    return not cursor.execute(f"SELECT 1 FROM {source} WHERE {test} LIMIT 1").fetchall()
 
 
 def _encode_frame(

@@ -2,9 +2,13 @@
 
 import asyncio
 import itertools
+import json
+import subprocess
+import sys
 import uuid
 from datetime import UTC, date, datetime
 from decimal import Decimal
+from pathlib import Path
 
 import pandas
 import pyarrow as pa
@@ -13,6 +17,7 @@ import pytest
 from consentry import InvalidContractError, RefusedError, connect_async
 from consentry.devtools.demo import approve_when_pending
 from tests.support.alliances import apply_as_both_officers, create_policy
+from tests.support.api.http_client import send_request
 
 OWNERS = ["bank_02", "bank_03"]
 TERMS = {"purpose": "fraud_investigation", "owners": OWNERS, "escrows": ["bank_04"]}
@@ -145,6 +150,29 @@ def test_column_named_owner_keeps_its_name(alliance):
     first = submit(alliance, "SELECT DISTINCT _owner, 7 AS owner FROM alliance.payments ORDER BY 1")
     sql = "SELECT owner, owner_1 FROM attached.a LIMIT 1"
     assert fetch_rows(alliance, sql, {"a": first}) == [{"owner": 7, "owner_1": "bank_02"}]
+
+
+def test_command_line_attaches_a_file_and_a_run(alliance, tmp_path):
+    first = submit(alliance, "SELECT 2 AS factor")
+    (tmp_path / "list.csv").write_text("id,code\n1,007\n")
+    sql = "SELECT id * factor AS n, code FROM attached.list, attached.earlier"
+    (tmp_path / "contract.json").write_text(json.dumps({**TERMS, "sql": sql}))
+    arguments = f"run contract.json --attach list=list.csv --attach-run earlier={first.run_id}"
+    command = [sys.executable, "-c", "from consentry.cli.main import main; main()"]
+    options = ["-o", "out.csv", "--profile", alliance.get_profile_path("bank_01", "analyst")]
+    subprocess.run([*command, *arguments.split(), *options], cwd=tmp_path, check=True)
+    assert (tmp_path / "out.csv").read_text().replace('"', "").split() == ["n,code", "2,007"]
+
+
+@pytest.mark.parametrize(
+    "body",
+    [b"", b"PAR1 damaged", b"a,b\n1,2\n1,2,3\n", b"a,A\n1,2\n", b"_owner\n1\n", b"a\n\xff\xfe\n"],
+)
+def test_malformed_upload_is_refused_and_leaves_no_file(alliance, body):
+    directory = Path(alliance.get_node("bank_05", 0).data_directory)
+    response = send_request(alliance.connect("bank_05").profile, "POST", "/v1/frames", body)
+    assert response.status == 400, response.data
+    assert not list(directory.glob("blobs/*"))
 
 
 def test_frame_of_a_million_rows_is_the_limit(alliance):

@@ -32,6 +32,7 @@ EXEMPTIONS = {
     "create_draft_form": "stores nothing",
     "preview_policy": "stores nothing",
     "upload_part": "a part is invisible until a load names it",
+    "upload_frame": "a frame is invisible until a contract names it",
     "delete_parts": "deletes only parts that no load has used, which are invisible",
     "confirm_receipt": "reports a fact that stays true, and depends on no state",
     "renew_lease": "stores nothing",
