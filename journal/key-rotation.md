@@ -19,3 +19,14 @@ already counts as damaged and is recomputed, so neither needed code.
 
 A permit is verified some awaits before its release's guard is computed. A roster change in between would pass both, so the check that follows
 the append also looks for revoked keys. It is skipped while the roster has none.
+
+## Resizing
+
+Joint quorums would keep the member serving, but touch every round, the fast quorum and recovery, for an event that happens about once per member.
+The command instead merges stopped replicas offline. The price is downtime, and one pass of the data through the operator's machine.
+
+The plan was to close all permits during the merge. That cannot close the permits that other members have issued to a retired node. A remaining
+node now answers for a retired one, as a replacement does for a lost one, which closes both kinds by the existing rules.
+
+The old keys are retired, not revoked. Both end connections and flows, but a revoked key would also void the witnesses that detect a resize from outdated
+directories, and earlier audit exports.

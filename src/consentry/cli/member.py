@@ -13,6 +13,15 @@ if TYPE_CHECKING:
 DEFAULT_PORT = 7400
 
 _directory_argument = click.argument("directory", type=click.Path(file_okay=False, path_type=Path))
+_addresses_option = click.option(
+    "--node",
+    "addresses",
+    metavar="HOST[:PORT]",
+    multiple=True,
+    required=True,
+    help=f"Once for each of 1, 3 or 5 nodes. A node uses PORT (default {DEFAULT_PORT}) for peers, "
+    "PORT+1 for data and PORT+2 for HTTPS.",
+)
 _yes_option = click.option("--yes", is_flag=True, help="Confirm without a prompt.")
 _listen_host_option = click.option(
     "--listen-host",
@@ -29,15 +38,7 @@ def member() -> None:
 @member.command()
 @_directory_argument
 @click.option("--name", required=True, help="The member's name in the alliance, such as bank_01.")
-@click.option(
-    "--node",
-    "addresses",
-    metavar="HOST[:PORT]",
-    multiple=True,
-    required=True,
-    help=f"Once for each of 1, 3 or 5 nodes. A node uses PORT (default {DEFAULT_PORT}) for peers, "
-    "PORT+1 for data and PORT+2 for HTTPS.",
-)
+@_addresses_option
 @_listen_host_option
 @click.option("--admin", default="admin", show_default=True, help="The first admin's user name.")
 def init(
@@ -136,6 +137,68 @@ def revoke_node(
     from consentry.cli.keys import rotate_member_keys
 
     rotate_member_keys(directory, indexes, timeout_seconds, yes)
+
+
+@member.command()
+@_directory_argument
+@click.argument(
+    "node_directories",
+    nargs=-1,
+    required=True,
+    type=click.Path(exists=True, file_okay=False, path_type=Path),
+)
+@_addresses_option
+@_listen_host_option
+@click.option(
+    "--output",
+    "-o",
+    "output_directory",
+    type=click.Path(file_okay=False, path_type=Path),
+    required=True,
+    help="A new directory, which receives one for each node.",
+)
+@_yes_option
+def resize(
+    directory: Path,
+    node_directories: tuple[Path, ...],
+    addresses: tuple[str, ...],
+    listen_host: str | None,
+    output_directory: Path,
+    yes: bool,
+) -> None:
+    """Change the node count. NODE_DIRECTORIES are those of all current nodes, which are stopped.
+
+    After an interruption, repeat the command.
+    """
+    from msgspec.structs import replace
+
+    from consentry.client.profile import load_profile, write_profile
+    from consentry.model.membership import compute_member_fingerprint
+    from consentry.node.member_directory import MemberDirectory
+    from consentry.node.resize import resize_member
+
+    endpoints = [_parse_endpoint(address, listen_host) for address in addresses]
+    click.echo(
+        f"This copies the ledger, tables and results of {len(node_directories)} node(s) into each "
+        f"of {len(endpoints)} new one(s), with new keys. The old nodes can never run again. "
+        "Approvals and revocations stay, and saved steps and retained inputs are lost.",
+        err=True,
+    )
+    if not yes:
+        click.confirm("Continue?", abort=True, err=True)
+    member_directory = MemberDirectory(directory)
+    identity = resize_member(member_directory, node_directories, endpoints, output_directory)
+    if (path := member_directory.admin_profile_path).exists():
+        write_profile(path, replace(load_profile(path), urls=tuple(identity.api_urls)))
+    _print_summary(
+        {
+            "node_directories": [output_directory / f"node_{i}" for i in range(len(endpoints))],
+            "api_urls": identity.api_urls,
+            "fingerprint": compute_member_fingerprint(identity.info),
+        },
+        "Move each node directory to its machine, copy your own settings into its node.toml, and "
+        "start all nodes. Update `urls` in users' profiles, and delete the old directories.",
+    )
 
 
 @member.command("replace-node")

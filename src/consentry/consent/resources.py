@@ -108,7 +108,8 @@ class Resources:
     async def call_known_node(
         self, node: NodeId, request: Request[ResponseT], timeout_seconds: float
     ) -> ResponseT:
-        """Call `node`, even if its member has been removed from the roster."""
+        """Call `node`, or its successor, even if its member has been removed from the roster."""
+        node = self.environment.roster.get_successor(node)
         former = self.environment.roster.former_members.get(node.member)
         if former is None or node not in former.node_ids:
             return await self.transport.call(node, request, timeout_seconds)

@@ -67,7 +67,8 @@ class RunHistory:
     def get_placement(self) -> NodeId | None:
         """Return the node that last started the run as a large job."""
         record = self._resources.ledger.get_last_local(self._placement_prefix)
-        return decode(record.value, NodeId) if record else None
+        roster = self._resources.environment.roster
+        return roster.get_successor(decode(record.value, NodeId)) if record else None
 
     async def record_placement(self) -> None:
         node = self._resources.environment.node

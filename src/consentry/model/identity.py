@@ -139,6 +139,13 @@ class Roster:
         except KeyError:
             raise NotFoundError(f"member {name!r} is not in the roster") from None
 
+    def get_successor(self, node: NodeId) -> NodeId:
+        """Return `node`, or the node that answers for it since a resize has retired it."""
+        member = self._members.get(node.member)
+        if member is None or node.index < len(member.nodes):
+            return node
+        return NodeId(node.member, node.index % len(member.nodes))
+
     def find_key(self, name: str, key_id: bytes) -> tuple[bytes, KeyState] | None:
         """Return a public key of the member `name`."""
         if (keys := self._keys.get(name)) is None:

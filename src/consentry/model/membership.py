@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 from msgspec.structs import replace
 
 from consentry.model.encoding import compute_digest, encode
-from consentry.model.errors import InvalidRequestError, PermissionDeniedError
+from consentry.model.errors import ConflictError, InvalidRequestError, PermissionDeniedError
 from consentry.model.files import read_versioned_file, write_versioned_file
 from consentry.model.identity import MemberInfo
 
@@ -101,6 +101,16 @@ def verify_member_document(document: MemberInfo, trusted: MemberInfo) -> None:
             message = encode_for_signature(document)
             return root.verify(document.signature, message, ec.ECDSA(hashes.SHA256()))
     raise PermissionDeniedError(f"the root of {trusted.name} has not signed this document")
+
+
+def verify_successor(document: MemberInfo, current: MemberInfo) -> None:
+    """Check that a running node may adopt `document` for its own member."""
+    verify_member_document(document, current)
+    if len(document.nodes) != len(current.nodes):
+        raise ConflictError(
+            f"the document has {len(document.nodes)} node(s), but this node is one of "
+            f"{len(current.nodes)}; only `consentry member resize` changes that"
+        )
 
 
 def compute_member_fingerprint(member: MemberInfo) -> str:

@@ -143,14 +143,14 @@ def _mark_and_verify_copy(directory: Path, config: NodeConfig, is_running: bool)
         was_initialized = database.set_initialized(False)
         if database.corruption is not None:
             database.delete_corrupt_records()
-    missing_paths = asyncio.run(_list_missing_files(directory, config, was_initialized, is_running))
+    missing_paths = asyncio.run(list_missing_files(directory, config, was_initialized, is_running))
     if database.corruption is not None:
         missing_paths.add(LEDGER_FILE_NAME)
     return missing_paths
 
 
-async def _list_missing_files(
-    directory: Path, config: NodeConfig, was_initialized: bool, is_running: bool
+async def list_missing_files(
+    directory: Path, config: NodeConfig, was_initialized: bool = True, is_running: bool = False
 ) -> set[str]:
     node_count = len(config.api_urls)
     store = Store(open_database(directory / LEDGER_FILE_NAME, node_count))

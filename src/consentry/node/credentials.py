@@ -13,7 +13,7 @@ from consentry.model.encoding import decode, encode
 from consentry.model.errors import ConflictError, PermissionDeniedError
 from consentry.model.files import write_file
 from consentry.model.identity import MemberInfo
-from consentry.model.membership import SealedCredentials, verify_member_document
+from consentry.model.membership import SealedCredentials, verify_successor
 from consentry.node.config import MemberSecrets, NodeConfig, load_secrets, write_secrets
 from consentry.node.roster_store import read_bootstrap_roster, write_bootstrap_roster
 from consentry.transport.dispatch import DECODE_ERRORS
@@ -44,7 +44,7 @@ def install_credentials(
     member_secrets = load_secrets(config.directory)
     credentials = _open_credentials(sealed, member_secrets.signing_key)
     document = credentials.document
-    verify_member_document(document, current)
+    verify_successor(document, current)
     # Only the root and this node have that private key, which so authenticates the other fields.
     key = document.get_latest_key(config.index)
     if not key.first_version or key.verify_key != bytes(

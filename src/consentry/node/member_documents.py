@@ -10,7 +10,7 @@ from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.encoding import compute_digest
 from consentry.model.errors import ConflictError, ConsentryError, PermissionDeniedError
 from consentry.model.identity import MemberInfo, NodeId, User
-from consentry.model.membership import KeyStatus, verify_member_document
+from consentry.model.membership import KeyStatus, verify_member_document, verify_successor
 from consentry.node.roster_store import RosterStore
 from consentry.runtime.task_index import TaskIndex
 from consentry.runtime.tasks import Backoff, retry_while_unavailable
@@ -77,7 +77,7 @@ class MemberDocuments:
         """Record this member's `document`, and wait up to `timeout_seconds` for confirmations."""
         user.require_role("admin")
         store = self._roster_store
-        verify_member_document(document, store.get_own_document())
+        verify_successor(document, store.get_own_document())
         await store.adopt_documents([document], user.name, outcome)
         if (current := store.get_own_document()) != document:
             raise ConflictError(

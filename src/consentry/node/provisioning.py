@@ -137,9 +137,18 @@ class MemberIdentity(Struct, frozen=True):
             else key
             for key in self.info.list_keys()
         ]
-        signing_keys, new_keys = _create_node_keys(len(self.endpoints), version)
+        return self._append_keys(old_keys, self.endpoints, revoked_indexes)
+
+    def _append_keys(
+        self,
+        old_keys: Sequence[NodeKey],
+        endpoints: tuple[Endpoint, ...],
+        revoked_indexes: Collection[int],
+    ) -> "MemberIdentity":
+        signing_keys, new_keys = _create_node_keys(len(endpoints), self._next_version)
         return self._sign_version(
-            version,
+            self._next_version,
+            endpoints=endpoints,
             keys=(*old_keys, *new_keys)[-KEY_COUNT_MAX:],
             signing_keys=signing_keys,
             secrets=structs.replace(self.secrets, data_key=secrets.token_bytes(32)),
@@ -156,6 +165,15 @@ class MemberIdentity(Struct, frozen=True):
             for key in self.keys
         )
         return self._sign_version(version, keys=keys)
+
+    def resize(self, endpoints: Sequence[Endpoint]) -> "MemberIdentity":
+        """Retire all keys, and give each of `endpoints` a new one."""
+        version = self._next_version
+        old_keys = [
+            structs.replace(key, end_version=key.end_version or version)
+            for key in self.info.list_keys()
+        ]
+        return self._append_keys(old_keys, tuple(endpoints), ())
 
     def follow_document(self, document: MemberInfo) -> "MemberIdentity":
         """Return `self`, or if it is from a backup older than `document`, a base for `add_keys`."""

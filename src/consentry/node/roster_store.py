@@ -136,6 +136,8 @@ class RosterStore:
             for document in documents:
                 check_member(document)
                 known = members.get(document.name)
+                if document.name == self._provisioned.name and not self._has_own_size(document):
+                    continue  # This node is from before a resize, and its quorums are fixed.
                 if known and _is_same_member(known, document) and known.version < document.version:
                     members[document.name] = document
                     changes[document.name] = {
@@ -194,6 +196,9 @@ class RosterStore:
 
         return _create_view(await self._commit_version(outcome, create_successor))
 
+    def _has_own_size(self, document: MemberInfo) -> bool:
+        return len(document.nodes) == len(self._provisioned.nodes)
+
     async def _commit_version(
         self, outcome: RequestOutcome, create_successor: Callable[[], Awaitable[Record]]
     ) -> RosterVersion:
@@ -224,6 +229,8 @@ class RosterStore:
                 raise NotFoundError(f"member {name!r} is not in the roster")
         for entry in change.add:
             _check_entry(entry)
+            if entry.member.name == self._provisioned.name and not self._has_own_size(entry.member):
+                raise ConflictError("only `consentry member resize` changes the own node count")
             _check_conflicts(entry.member, members)
             members[entry.member.name] = entry.member
         check_count("roster", members, NAME_COUNT_MAX)
@@ -325,7 +332,9 @@ def _check_conflicts(member: MemberInfo, members: dict[str, MemberInfo]) -> None
                 f"the file of {member.name} has version {member.version}, and the roster already "
                 f"has version {other.version}"
             )
-        elif not all(has_same_keys) or len(other.nodes) != len(member.nodes):
+        elif not all(has_same_keys) or (
+            len(other.nodes) != len(member.nodes) and other.version == member.version
+        ):
             raise ConflictError(
                 f"{member.name} is in the roster with other keys or another node count; "
                 "remove it first"

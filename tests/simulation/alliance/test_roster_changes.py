@@ -403,7 +403,9 @@ def test_hold_awaits_only_the_nodes_of_a_replaced_members_successor():
 
     assert run_simulation(run_scenario()) == "acknowledged"
     edit = Edit(
-        "consent.rollback.older_attempts:OlderAttempts._close_at_member", "!= verify_key", "is None"
+        "consent.rollback.older_attempts:OlderAttempts._close_at_member",
+        "!= (verify_key, nodes)",
+        "is None",
     )
     with apply_mutation([edit]), pytest.raises(RevocationPendingError, match="requester/2"):
         run_simulation(run_scenario())

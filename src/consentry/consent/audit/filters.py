@@ -15,7 +15,7 @@ AUDIT_KINDS = (
     *("revocation", "revocation_acknowledgment", "reinstatement", "policy", "policy_proposal"),
     *("table_load", "table_undo", "table_add_column", "table_delete", "table_drop"),
     *("token_created", "token_revoked", "roster_change", "upgrade_finalizing", "upgrade_finalized"),
-    *("node_lost", "revocation_restored"),
+    *("node_lost", "member_resized", "revocation_restored"),
     *("forced_recovery", "rollback_detected", "hold_confirmed", "hold_ended"),
 )
 

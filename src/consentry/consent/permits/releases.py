@@ -297,7 +297,7 @@ class ReleaseLog:
         async def stop_sender(sender: NodeId, keys: list[str]) -> None:
             try:
                 request = StopRelease(tuple(keys), receiver)
-                await resources.transport.call(sender, request, _STOP_TIMEOUT_SECONDS)
+                await resources.call_known_node(sender, request, _STOP_TIMEOUT_SECONDS)
             except UnavailableError:
                 unstopped_keys.update(keys)
 

@@ -185,7 +185,8 @@ class OlderAttempts:
             while resources.hold.latest is hold and member in self._list_unconfirmed_members(
                 hold.epoch
             ):
-                if resources.environment.roster.get_member(member).verify_key != verify_key:
+                current = resources.environment.roster.get_member(member)
+                if (current.verify_key, current.node_ids) != (verify_key, nodes):
                     return  # `wait_until_closed` starts a task for the successor's nodes.
                 await gather_or_cancel(stop_at_node(n) for n in nodes if n not in confirmed_nodes)
                 if confirmed_nodes.issuperset(nodes):

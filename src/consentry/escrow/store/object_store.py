@@ -234,7 +234,8 @@ class ObjectStore:
                 if is_lost or is_expired or not item.is_readable(version, epoch):
                     evictions.append(item)
                     continue
-            if item.expires_at <= now and is_overdue(environment, item.expires_at):
+            is_retired = any(environment.roster.get_successor(n) != n for n in item.list_holders())
+            if is_retired or (item.expires_at <= now and is_overdue(environment, item.expires_at)):
                 evictions.append(item)
             elif pieces:
                 kept.append((max(use_times.setdefault(p.piece_id, now) for p in pieces), item))

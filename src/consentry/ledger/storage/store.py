@@ -149,8 +149,10 @@ class Store:
         self.registers[key] = register
         self.may_have_registers.set()
 
-    def mark_initialized(self) -> None:
+    def mark_initialized(self, node_count: int | None = None) -> None:
+        """With `node_count`, the replica then opens only for that many nodes."""
         self.commits.verify_writable()
+        self._node_count = node_count or self._node_count
         self.is_initialized = True
         self._write_replica_row()
 

@@ -51,6 +51,7 @@ const KINDS = [
   "upgrade_finalizing",
   "upgrade_finalized",
   "node_lost",
+  "member_resized",
   "revocation_restored",
   "forced_recovery",
   "rollback_detected",

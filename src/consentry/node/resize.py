@@ -1,0 +1,142 @@
+"""Builds a member's directories for another node count, from those of its stopped nodes."""
+
+import asyncio
+import getpass
+import shutil
+import time
+from collections.abc import Sequence
+from contextlib import AsyncExitStack, ExitStack
+from pathlib import Path
+
+from consentry.ledger.archive.files import DIRECTORY_NAME as ARCHIVE_DIRECTORY_NAME
+from consentry.ledger.interface import Record
+from consentry.ledger.replication.merging import merge_replicas
+from consentry.ledger.storage.database import open_database
+from consentry.ledger.storage.store import Store
+from consentry.model.encoding import decode, encode
+from consentry.model.errors import ConflictError, InvalidRequestError
+from consentry.model.files import sync_parent, sync_tree
+from consentry.model.identity import Roster
+from consentry.node.authentication import BOOTSTRAP_FILE_NAME
+from consentry.node.backup import list_missing_files
+from consentry.node.config import (
+    BLOB_DIRECTORY_NAME,
+    CONFIG_FILE_NAME,
+    LEDGER_FILE_NAME,
+    load_config,
+)
+from consentry.node.locking import lock_directory
+from consentry.node.member_directory import MemberDirectory
+from consentry.node.provisioning import Endpoint, MemberIdentity, write_node_directory
+from consentry.node.roster_store import read_bootstrap_roster
+from consentry.wire.records import AUDIT_TOPIC, ROSTER_PREFIX, EventRecord, RosterVersion
+
+RETIRED_CONFIG_FILE_NAME = f"{CONFIG_FILE_NAME}.retired"
+
+
+def resize_member(
+    directory: MemberDirectory,
+    sources: Sequence[Path],
+    endpoints: Sequence[Endpoint],
+    output_directory: Path,
+) -> MemberIdentity:
+    """Write `output_directory/node_<n>`, and disable `sources`. A failed call can be repeated."""
+    identity = directory.load_identity()
+    is_repeated = identity.endpoints == tuple(endpoints) and len(sources) != len(endpoints)
+    with ExitStack() as locks:
+        for source in sources:
+            _check_member(source, identity)
+            locks.enter_context(lock_directory(source))
+        if not (is_repeated and output_directory.exists()):
+            if output_directory.exists():
+                raise ConflictError(f"{output_directory} exists; choose a new directory")
+            _check_sources(sources, identity.name, len(endpoints))
+            identity = identity if is_repeated else identity.resize(endpoints)
+            partial_directory = output_directory.with_name(f"{output_directory.name}.partial")
+            shutil.rmtree(partial_directory, ignore_errors=True)
+            _write_nodes(identity, sources, partial_directory)
+            directory.store_identity(identity)
+            partial_directory.rename(output_directory)
+            sync_parent(output_directory)
+        for path in (source / CONFIG_FILE_NAME for source in sources):
+            if path.exists():
+                sync_parent(path.rename(path.with_name(RETIRED_CONFIG_FILE_NAME)))
+    return identity
+
+
+def _check_member(source: Path, identity: MemberIdentity) -> None:
+    document = Roster(read_bootstrap_roster(source)).get_member(identity.name)
+    if document.verify_key != identity.info.verify_key:
+        raise InvalidRequestError(f"{source} belongs to another member named {identity.name}")
+
+
+def _check_sources(sources: Sequence[Path], member: str, node_count: int) -> None:
+    configs = list(map(load_config, sources))
+    count = len(configs[0].api_urls)
+    expected = [(member, index, count) for index in range(count)]
+    if sorted((item.member, item.index, len(item.api_urls)) for item in configs) != expected:
+        raise InvalidRequestError(
+            f"give the directory of each of the {count} node(s) of {member} once; "
+            "replace a lost node first"
+        )
+    if count == node_count:
+        raise InvalidRequestError(f"{member} already has {count} node(s)")
+
+
+def _write_nodes(identity: MemberIdentity, sources: Sequence[Path], output: Path) -> None:
+    output.mkdir(mode=0o700, parents=True)
+    members = read_bootstrap_roster(sources[0])
+    roster = [identity.info if item.name == identity.name else item for item in members]
+    nodes = [output / f"node_{index}" for index in range(len(identity.endpoints))]
+    for index, node in enumerate(nodes):
+        write_node_directory(node, identity, index, roster, is_first_start=False)
+    first, *others = nodes
+    names = [BLOB_DIRECTORY_NAME, ARCHIVE_DIRECTORY_NAME]
+    _copy_files(sources[0], first, [f"{LEDGER_FILE_NAME}*", BOOTSTRAP_FILE_NAME])
+    for source in sources:
+        _copy_files(source, first, [f"{name}/*" for name in names])
+    asyncio.run(_merge_ledgers(identity, first, sources))
+    spares = list(sources[1:])
+    while paths := asyncio.run(list_missing_files(first, load_config(first))):
+        if not spares:
+            raise ConflictError(
+                f"no node has an intact {min(paths)}; start the nodes, and check `consentry health`"
+            )
+        source = spares.pop()
+        for path in paths:
+            if path.startswith(tuple(names)) and (source / path).is_file():
+                shutil.copy(source / path, first / path)
+    for node in others:
+        patterns = [f"{LEDGER_FILE_NAME}*", BOOTSTRAP_FILE_NAME, *(f"{name}/*" for name in names)]
+        _copy_files(first, node, patterns)
+    sync_tree(output)
+
+
+def _copy_files(source: Path, destination: Path, patterns: Sequence[str]) -> None:
+    """Copy the files that match `patterns`, unless `destination` has them."""
+    for path in (path for pattern in patterns for path in source.glob(pattern)):
+        if path.is_file() and not (target := destination / path.relative_to(source)).exists():
+            target.parent.mkdir(mode=0o700, exist_ok=True)
+            shutil.copy(path, target)
+
+
+async def _merge_ledgers(identity: MemberIdentity, target: Path, sources: Sequence[Path]) -> None:
+    async with AsyncExitStack() as stack:
+        stores = []
+        for directory in (target, *sources):
+            stores.append(Store(open_database(directory / LEDGER_FILE_NAME, len(sources))))
+            stack.push_async_callback(stores[-1].commits.close)
+        merged, *replicas = stores
+        await merge_replicas(merged, replicas, len(identity.endpoints))
+        if (record := merged.get_last_record(ROSTER_PREFIX)) is not None:
+            recorded = Roster(decode(record.value, RosterVersion).members).get_member(identity.name)
+            if recorded.version >= identity.version:
+                raise ConflictError(
+                    "identity.json is older than the member's keys; start the nodes, and run "
+                    "`consentry member rotate-keys` first"
+                )
+        details = {"previous_node_count": len(sources), "node_count": len(identity.endpoints)}
+        value = encode(EventRecord("member_resized", getpass.getuser(), details))
+        key = f"event/member_resized.{identity.version}"
+        merged.store_records([Record(key, value, time.time(), topic=AUDIT_TOPIC)])
+        await merged.commits.resolve_when_synced()
