@@ -67,7 +67,7 @@ class Owner:
         self.columns: dict[str, tuple[Column, ...]] = {}
         self.parts: dict[str, tuple[PartFile, ...]] = {}
         self._uses_indexes = uses_indexes
-        self._cached_keys: set[str] = set()
+        self._output_bytes: dict[str | None, int] = {}  # Stands for the scan cache
         self._ensure_indexes = cache(ensure_indexes)
         with ProcessPoolExecutor(4) as executor:
             for table in TABLES:
@@ -110,10 +110,11 @@ class Owner:
             tasks = list_scan_tasks([replace(scan, estimate=estimate_scan(scan, BANK))])
             totals["estimate"] += (estimated_at := time.process_time()) - started_at
             for task in tasks:
-                if (key := compute_task_key(task, True)) not in self._cached_keys:
+                key = compute_task_key(task, True)
+                if key is None or key not in self._output_bytes:
                     segments = iter_segments(task.scan, BANK, is_compressed=True)
-                    totals["megabytes"] += sum(item.byte_count for item, _ in segments) / 1e6
-                    self._cached_keys.update(filter(None, [key]))
+                    self._output_bytes[key] = sum(item.byte_count for item, _ in segments)
+                totals["megabytes"] += self._output_bytes[key] / 1e6
             totals["scan"] += time.process_time() - estimated_at
         return totals
 
