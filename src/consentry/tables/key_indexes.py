@@ -27,6 +27,8 @@ from consentry.wire.storage import KeyIndexInfo
 from consentry.workers.interface import Engine, Scan
 
 REQUEST_INTERVAL_SECONDS = 60.0
+# Lookups without an index can saturate a host, and would then starve their own build.
+BACKGROUND_SECONDS_MAX = 120.0
 VERIFICATION_INTERVAL_SECONDS = 3600.0
 SWEEP_INTERVAL_SECONDS = 600.0
 UNUSED_LIFETIME_SECONDS = 40 * 86400.0  # A monthly analysis keeps its indexes
@@ -70,7 +72,12 @@ class KeyIndexes:
         self._verification_times: LruCache[tuple[str, Column], float] = LruCache(
             _VERIFICATION_COUNT_MAX
         )
-        self._requests: asyncio.Queue[BuildKeyIndexes] = asyncio.Queue(_REQUEST_COUNT_MAX)
+        # These have no rare value in that part, so earlier parts get no index of them.
+        self._frequent_columns = LruCache[tuple[str, Column], None](_VERIFICATION_COUNT_MAX)
+        # Each with the time until which it yields to all other work
+        self._requests: asyncio.Queue[tuple[BuildKeyIndexes, float]] = asyncio.Queue(
+            _REQUEST_COUNT_MAX
+        )
         transport.register(BuildKeyIndexes, self._handle_request)
 
     def start(self) -> None:
@@ -106,34 +113,44 @@ class KeyIndexes:
         self._queue_request(request)
 
     def _queue_request(self, request: BuildKeyIndexes) -> None:
+        deadline = asyncio.get_running_loop().time() + BACKGROUND_SECONDS_MAX
         with suppress(asyncio.QueueFull):
-            self._requests.put_nowait(request)
+            self._requests.put_nowait((request, deadline))
 
     async def _serve_requests(self) -> NoReturn:
         while True:
-            request = await self._requests.get()
+            request, deadline = await self._requests.get()
             try:
                 parts = _select_indexed_parts(await self._get_parts(request.snapshot_id))
+                columns = request.columns
                 for part in reversed(parts):  # Most time windows end at the newest part
-                    await self._ensure_indexes(part, request.columns)
+                    if columns and await self._has_free_space():
+                        await self._ensure_indexes(part, columns, deadline)
+                        columns = tuple(
+                            c for c in columns if (part.blob_id, c) not in self._frequent_columns
+                        )
             except ConsentryError as error:
                 _logger.warning("cannot index snapshot %s: %s", request.snapshot_id, error)
 
-    async def _ensure_indexes(self, part: PartFile, columns: Sequence[Column]) -> None:
+    async def _ensure_indexes(
+        self, part: PartFile, columns: Sequence[Column], deadline: float
+    ) -> None:
         blob_id, times = part.blob_id, self._verification_times
         existing = await self._run_io(self._files.list_index_sizes, [blob_id], columns)
         due = _select_due_columns(times, blob_id, columns, VERIFICATION_INTERVAL_SECONDS)
-        due = tuple(column for column in columns if column in due or column not in existing)
-        if not due or not await self._has_free_space():
+        if not (due := tuple(c for c in columns if c in due or c not in existing)):
             return
+        arguments = (part, due, asyncio.get_running_loop().time() < deadline)
         try:
             with self._blobs.repair_on_corruption([part]):
-                await self._engine.run_task(
-                    "workers.key_index:ensure_indexes", (part, due), type(None)
+                frequent_columns = await self._engine.run_task(
+                    "workers.key_index:run_build", arguments, list[Column]
                 )
         finally:
             await asyncio.shield(self._run_io(self._files.remove_orphaned_indexes, blob_id))
         _record_time(times, blob_id, due)
+        for column in frequent_columns:
+            self._frequent_columns.put((blob_id, column), None)
 
     async def _has_free_space(self) -> bool:
         free_bytes = await self._run_io(self._files.get_free_bytes)

@@ -9,6 +9,7 @@ covers the part's contents, the column and the hash function. So the index of ot
 import os
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -26,6 +27,7 @@ from consentry.workers.page_maps import ensure_page_map
 from consentry.workers.part_file_system import format_relation, mount_parts
 
 _FORMAT_VERSION = 1
+_BACKGROUND_NICENESS_INCREMENT = 19
 _ROW_MASK = INDEXED_ROW_COUNT_MAX
 _COUNT_FLAG = _ROW_MASK + 1
 _LOW_MASK = _COUNT_FLAG | _ROW_MASK
@@ -62,6 +64,15 @@ def find_candidates(part: PartFile, column: Column, hashes: Sequence[int]) -> Ca
     return None
 
 
+def run_build(part: PartFile, columns: tuple[Column, ...], is_background: bool) -> list[Column]:
+    """Call `ensure_indexes`. Return the columns whose values are all too frequent to be fetched."""
+    # Niceness belongs to a thread, and an unprivileged process cannot lower it again.
+    increment = _BACKGROUND_NICENESS_INCREMENT if is_background else 0
+    with ThreadPoolExecutor(1, initializer=os.nice, initargs=(increment,)) as executor:
+        executor.submit(ensure_indexes, part, columns).result()
+    return [column for column in columns if _has_only_frequent_values(part, column)]
+
+
 def ensure_indexes(part: PartFile, columns: tuple[Column, ...]) -> None:
     """Build each index that is missing or corrupt, and mark the others as used."""
     with suppress(OSError):
@@ -76,6 +87,13 @@ def ensure_indexes(part: PartFile, columns: tuple[Column, ...]) -> None:
             # Such as a full disk, or a value that cannot be cast. Scans need no index.
             with suppress(OSError, duckdb.Error):
                 _write_index(part, column, path)
+
+
+def _has_only_frequent_values(part: PartFile, column: Column) -> bool:
+    with suppress(OSError), _open_index(part, column) as index:
+        entries = index.read_block(0)
+        return len(entries) < _BLOCK_ENTRY_COUNT and all(item & _COUNT_FLAG for item in entries)
+    return False
 
 
 def _write_index(part: PartFile, column: Column, path: Path) -> None:
@@ -154,14 +172,14 @@ class _IndexReader:
             first_index = max(bisect_right(self._directory, low) - 1, 0)
             for index in range(first_index, bisect_right(self._directory, high)):
                 if index != block_index:
-                    block, block_index = self._read_block(index), index
+                    block, block_index = self.read_block(index), index
                 yield from block[bisect_left(block, low) : bisect_right(block, high)]
 
     def verify_blocks(self) -> None:
         for index in range(len(self._directory)):
-            self._read_block(index)
+            self.read_block(index)
 
-    def _read_block(self, index: int) -> Sequence[int]:
+    def read_block(self, index: int) -> Sequence[int]:
         start, key = index * _BLOCK_BYTES, _derive_block_key(self._checksum, index)
         return self._read_entries(start, min(start + _BLOCK_BYTES, self._blocks_end), key)[0]
 

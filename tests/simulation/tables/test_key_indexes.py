@@ -53,6 +53,41 @@ def test_every_node_indexes_the_key_column_of_each_large_part(simulate):
     simulate(run_scenario, node_count=3)
 
 
+def test_column_without_rare_values_is_indexed_only_in_the_last_part(simulate):
+    async def run_scenario(machines):
+        for _ in range(3):
+            await machines[0].load({"id": [7] * 300, "amount": [5] * 300})
+        for _ in range(2):
+            await request_indexes(machines[0], key_indexes.REQUEST_INTERVAL_SECONDS)
+            assert len(list_index_files(machines)) == 1
+
+    simulate(run_scenario, node_count=1)
+
+
+def test_build_has_the_lowest_priority_until_it_is_overdue(simulate):
+    run_task, nicenesses, niceness = InlineEngine.run_task, [], os.nice(0)
+
+    async def run_slow_task(self, function, arguments, result_type):
+        result = await run_task(self, function, arguments, result_type)
+        await asyncio.sleep(key_indexes.BACKGROUND_SECONDS_MAX * ("run_build" in function))
+        return result
+
+    def record_niceness(part, columns):
+        nicenesses.append(os.nice(0))
+
+    async def run_scenario(machines):
+        await machines[0].load(ROWS)
+        await machines[0].load(ROWS)
+        await request_indexes(machines[0], 200)
+
+    with (
+        mock.patch.object(InlineEngine, "run_task", run_slow_task),
+        mock.patch.object(key_index, "ensure_indexes", record_niceness),
+    ):
+        simulate(run_scenario, node_count=1)
+    assert nicenesses == [19, niceness]
+
+
 def test_repeated_lookups_send_one_request_to_each_peer(simulate):
     async def run_scenario(machines):
         requests = []
@@ -91,7 +126,7 @@ def test_purge_removes_the_indexes_even_during_a_build(simulate, build_seconds):
     run_task = InlineEngine.run_task
 
     async def run_slow_task(self, function, arguments, result_type):
-        if "ensure_indexes" not in function:
+        if "run_build" not in function:
             return await run_task(self, function, arguments, result_type)
         entries = key_index._compute_entries(arguments[0], arguments[1][0])
         await asyncio.sleep(build_seconds)
