@@ -17,8 +17,7 @@ SLACK_SECONDS_MAX = 1.0
 _OVERLOAD_SECONDS_MAX = 10.0
 _INITIAL_ROUND_TRIP_SECONDS = 0.1
 _SHARED_DELAY_SECONDS_MAX = 0.1  # Bounds the effect of one slow peer on the others' timeouts
-# A peer that has sent something is not probed for this long. Its heartbeats come sooner, as does
-# a recheck of `confirm_silence`, which therefore starts again even if every pong is late.
+# A peer that has sent something is not probed for this long. Its heartbeats come sooner.
 _PING_INTERVAL_SECONDS_MIN = 0.4
 _REPORT_AGE_SECONDS_MAX = 2.0
 _LOAD_REFRESH_SECONDS = 0.1

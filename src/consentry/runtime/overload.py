@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
 
 _PEAK_HALF_LIFE_SECONDS = 2.0
 _YOUNG_SECONDS = 0.5
@@ -85,31 +84,28 @@ def get_confirmation_seconds(elapsed_seconds: float) -> float:
 
 async def confirm_silence(
     wait_until_silent: Callable[[], Awaitable[None]],
-    recheck_timeout_seconds: float | None = None,
+    is_silent: Callable[[], bool] | None = None,
     get_seconds_min: Callable[[], float] = float,
 ) -> None:
     """Wait for a silence that lasts, so that a false alarm does not duplicate much work.
 
-    If a repeated `wait_until_silent` takes longer than `recheck_timeout_seconds`, the peer has
-    answered, and the confirmation starts again.
+    The confirmation starts again whenever `is_silent` returns False. Without that argument, it
+    continues with the next silence.
     """
     loop = asyncio.get_running_loop()
     started_at = loop.time()
     while True:
         await wait_until_silent()
-        seconds = get_confirmation_seconds(loop.time() - started_at)
-        seconds_min, checked_at = get_seconds_min(), loop.time()
-        deadline = checked_at + max(seconds, seconds_min)
-        with suppress(TimeoutError):
-            while (remaining_seconds := deadline - checked_at) > _TIMER_RESOLUTION_SECONDS:
-                step_seconds = min(remaining_seconds, _RECHECK_INTERVAL_SECONDS)
-                due_at = loop.time() + step_seconds
-                await asyncio.sleep(step_seconds)
-                check_started_at = loop.time()
-                if seconds_min:  # The peer may have been running while this timer was late.
-                    deadline += check_started_at - due_at
-                async with asyncio.timeout(recheck_timeout_seconds):
-                    await wait_until_silent()
-                # This process may have stalled since the check, which must not repeat costly work.
-                checked_at = check_started_at if seconds_min else loop.time()
+        seconds_min = get_seconds_min()
+        remaining_seconds = max(get_confirmation_seconds(loop.time() - started_at), seconds_min)
+        while remaining_seconds > _TIMER_RESOLUTION_SECONDS:
+            step_seconds, slept_at = min(remaining_seconds, _RECHECK_INTERVAL_SECONDS), loop.time()
+            await asyncio.sleep(step_seconds)
+            if is_silent is None:
+                await wait_until_silent()
+            elif not is_silent():
+                break
+            # The peer may have run while this timer was late, which must not repeat costly work.
+            remaining_seconds -= step_seconds if seconds_min else loop.time() - slept_at
+        else:
             return

@@ -20,8 +20,6 @@ ResultT = TypeVar("ResultT")
 
 # An operation that finishes within this time costs one timer: no task and no probe.
 WATCH_DELAY_SECONDS = 0.01
-# The transport reports a node that is still silent well within this time.
-_RECHECK_TIMEOUT_SECONDS = 0.25
 _FIRST_RETRY_SECONDS = 0.05
 _RETRY_SECONDS_MAX = 1.0
 _UNREACHABLE_POLL_SECONDS = 0.1
@@ -82,9 +80,10 @@ class _Hedge(Generic[ResultT]):
         self._watch = self._loop.create_task(self._watch_node(node))
 
     async def _watch_node(self, node: NodeId) -> None:
-        wait_until_suspected = partial(self._transport.wait_until_suspected, node)
         suspicion = confirm_silence(
-            wait_until_suspected, _RECHECK_TIMEOUT_SECONDS, self._claim_silence_seconds
+            partial(self._transport.wait_until_suspected, node),
+            partial(self._transport.is_suspected, node),
+            self._claim_silence_seconds,
         )
         if self._wait_until_stalled is None:
             await suspicion
