@@ -40,9 +40,9 @@ class Endpoint:
         http: aiohttp.ClientSession,
         url: str,
         silences: SilenceCounter,
-        impairment_times: dict[str, float],
+        impairment_times: dict["Endpoint", float],
     ) -> None:
-        """The member's endpoints share `silences` and, by URL, `impairment_times`."""
+        """The member's endpoints share `silences` and `impairment_times`."""
         self._silences = silences
         self._impairment_times = impairment_times
         self._is_silent = False
@@ -144,9 +144,7 @@ class Endpoint:
             await asyncio.sleep(interval_seconds)
             if self._loop.time() - self._responded_at < interval_seconds:
                 continue
-            if self._probe is None or self._probe.done():
-                self._probe = self._loop.create_task(self._send_probe())
-            probe, probed_at = self._probe, self._loop.time()
+            probe, probed_at = self._start_probe(), self._loop.time()
             await self._wait_for_probe(probe, probed_at)
             if self._responded_at < probed_at:
                 if not self._is_silent:
@@ -166,22 +164,37 @@ class Endpoint:
                 return
             await asyncio.wait([probe], timeout=deadline - now)
 
-    async def _send_probe(self) -> None:
+    def _start_probe(self) -> asyncio.Task[None]:
+        """If another node is impaired too, the cause is load, to which a hedge would add."""
+        oldest_time = self._loop.time() - _IMPAIRMENT_SECONDS
+        others = [
+            endpoint
+            for endpoint, time in self._impairment_times.items()
+            if endpoint is not self and time > oldest_time
+        ]
+        for endpoint in others:  # It may have recovered.
+            endpoint._ensure_probe(is_strict=True, is_recheck=True)
+        return self._ensure_probe(is_strict=not others, is_recheck=False)
+
+    def _ensure_probe(self, *, is_strict: bool, is_recheck: bool) -> asyncio.Task[None]:
+        if self._probe is None or self._probe.done():
+            self._probe = self._loop.create_task(self._send_probe(is_strict, is_recheck))
+        return self._probe
+
+    async def _send_probe(self, is_strict: bool, is_recheck: bool) -> None:
         started_at = self._loop.time()
-        # If another node is slow too, the cause is load, to which a hedge would add.
-        is_strict = not any(
-            url != self.url and started_at - time < _IMPAIRMENT_SECONDS
-            for url, time in self._impairment_times.items()
-        )
         query = {"is_strict": "true" if is_strict else None}
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
                 await self.request("GET", "/v1/health/ready", bytes, query=query)
         except ConsentryError:
-            self._impairment_times[self.url] = self._loop.time()
+            if not is_recheck:
+                self._impairment_times[self] = self._loop.time()
             return
         except TimeoutError:
             return
+        if is_strict:
+            self._impairment_times.pop(self, None)
         # A busy or distant node raises its threshold quickly. One pause only doubles it.
         now, silence_seconds = self._loop.time(), self._get_silence_seconds()
         target_seconds = min(SILENCE_ROUND_TRIPS * (now - started_at), 2 * silence_seconds)

@@ -127,7 +127,7 @@ class Session:
         Clients that share a node also share its connections to other members and its plan cache.
         """
         silences = SilenceCounter(tolerated_count=0)
-        impairment_times: dict[str, float] = {}
+        impairment_times: dict[Endpoint, float] = {}
         return [Endpoint(self._http, url, silences, impairment_times) for url in self.profile.urls]
 
     async def request(

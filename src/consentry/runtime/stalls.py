@@ -40,6 +40,11 @@ class PathHealth(Generic[PathT]):
     def is_stalled(self, path: PathT) -> bool:
         return path in self._stall_times
 
+    @property
+    def is_none_delivering(self) -> bool:
+        """Whether several paths have stalled since the last progress on any."""
+        return self._consecutive_stall_count > 1
+
     def claim_probe(self, path: PathT, now: float) -> bool:
         """Return whether it is time to test a stalled `path`. If so, restart the interval."""
         if now - self._stall_times.get(path, now) < _AVOIDANCE_SECONDS_MIN:
@@ -98,6 +103,7 @@ class StallDetector(Generic[PathT]):
 
     def check_timeout(self, *, is_handshake: bool = False) -> None:
         now = self._loop.time()
+        is_handshake = is_handshake and not self._paths.is_none_delivering
         seconds = max(self._timeout_seconds, is_handshake * _HANDSHAKE_TIMEOUT_SECONDS)
         # The cost of a false alarm grows with the work that it repeats.
         seconds += get_confirmation_seconds(self._progress_time - self._start_time)

@@ -29,7 +29,7 @@ async def deschedule_in_turn(machines, random):
             machine.resume()
 
 
-@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("seed", range(16))
 @pytest.mark.parametrize("members", [[REQUESTER], [ESCROW], [REQUESTER, ESCROW]], ids="+".join)
 def test_brief_silences_repeat_no_driver_or_job(members, seed, monkeypatch):
     computations = slow_computations(monkeypatch, 3)

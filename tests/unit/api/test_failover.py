@@ -67,6 +67,19 @@ def test_request_is_hedged_only_once_while_all_nodes_are_impaired(member, client
     assert [node.submit_count for node in member.nodes] == [1, 1, 0]
 
 
+def test_client_leaves_each_of_several_nodes_that_are_impaired_in_turn(member, client):
+    async def wait_while_impaired(node):
+        while node.is_impaired:
+            await asyncio.sleep(0.05)
+
+    member.before_submit = wait_while_impaired
+    for impaired_node in member.nodes:
+        for node in member.nodes:
+            node.is_impaired = node is impaired_node
+        client.submit(CONTRACT, timeout_seconds=8)  # An impairment is remembered for 10 s.
+    assert [node.submit_count for node in member.nodes] == [2, 2, 2]
+
+
 @pytest.mark.parametrize("fault", ["pause", "stop", "recovering", "no_quorum"])
 def test_only_healthy_node_serves_the_whole_flow(member, client, fault):
     for node in member.nodes[:2]:

@@ -27,6 +27,9 @@ class ScriptedNodes:
     async def wait_until_suspected(self, node):
         await self.silences[node].wait()
 
+    def is_suspected(self, node):
+        return self.silences[node].is_set()
+
     async def wait_for_operation(self, index):
         await wait_until(lambda: len(self.operations) > index)
         return self.operations[index]
@@ -147,7 +150,9 @@ def test_budget_limits_only_the_hedges_of_brief_silences(silence_seconds, expect
 
     async def count_hedges():
         transport = SimpleNamespace(
-            hedge_budget=HedgeBudget(), wait_until_suspected=lambda node: asyncio.sleep(0)
+            hedge_budget=HedgeBudget(),
+            wait_until_suspected=lambda node: asyncio.sleep(0),
+            is_suspected=lambda node: True,
         )
         return sum([await hedge(transport, NODES, call_node) for _ in range(100)])
 
