@@ -1,15 +1,12 @@
-# Open: `submit` times out if no owner's catalog is known
+# `submit` timed out if no owner's catalog was known
 
 - **Found by:** a model-run test of analyses under faults.
-- **Symptom:** With its only owner down, a query over `alliance.accounts` gets no run. Nothing is recorded, and a
-  repetition succeeds once an owner answers.
-- **Cause:** A run belongs to a signed contract, whose plan needs the table's columns from at least one owner
-  (`_create_schema` in `runs/drafting.py`).
-- **Fix:** None. It needs a stored run without a contract, which the ledger, the listings, cancellation and the audit
-  trail do not have.
-- **Cost:** None.
-- **Test:**
-  `tests/integration/analyses/test_known_issues.py::test_submission_waits_for_the_only_owner_of_an_alliance_table`, an
-  expected failure
-- **Failed attempts:** None was implemented. Planning with another member's table of that name was rejected: the
-  contract would get columns and types that the owner may not have.
+- **Symptom:** With its only owner down, a query over `alliance.accounts` got no run.
+- **Cause:** A run belongs to a signed contract, whose plan needs the table's columns from at least one owner.
+- **Fix:** The gateway plans with another member's table of that name, and puts its digest in the contract as the owner's. To the
+  owner this is an outdated catalog: it refuses if the SQL means something else with its own columns.
+- **Cost:** An owner with other types or a `min_group_size` refuses such a run, where a brief outage used to delay the submission.
+  `submit` still waits if the SQL has `*`, is invalid for those columns, or the owner has announced a change of its catalog.
+- **Test:** `tests/integration/consent/test_catalogs.py::test_run_waits_for_the_only_owner_of_an_alliance_table`
+- **Failed attempts:** Another member's table was first rejected, because the owner may lack its columns and types. The digest
+  covers that. A stored run without a contract would touch the ledger, the listings, cancellation and the audit trail.

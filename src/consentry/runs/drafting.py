@@ -3,6 +3,7 @@
 import asyncio
 import re
 from collections.abc import Sequence
+from functools import partial
 
 from msgspec import structs
 from msgspec.structs import replace
@@ -110,20 +111,19 @@ class Drafter:
         catalogs = await self._catalogs.get_catalogs(members)
         if table_names is None:
             table_names = _guess_tables(draft, catalogs)
+        assumed = await self._assume_catalog(draft, table_names, catalogs)
+        plan_tables = partial(self._plan, draft, attached, parameters)
         try:
-            computation, plan, checks = await self._plan(
-                draft, attached, parameters, table_names, catalogs
-            )
+            computation, plan, checks = await plan_tables(table_names, assumed | catalogs)
             is_confirmation_needed = checks.has_unnamed_columns or checks.tables != table_names
             table_names = checks.tables
         except InvalidContractError:  # The cause may be a catalog whose invalidation was lost.
             is_confirmation_needed = True
             table_names = await resources.engine.find_tables(_list_queries(draft))
         if is_confirmation_needed:
+            assumed = {}  # Only the owner's own columns justify an error, or expand `*`.
             catalogs |= await self._catalogs.confirm_catalogs(draft.owners, started_at)
-            computation, plan, _ = await self._plan(
-                draft, attached, parameters, table_names, catalogs
-            )
+            computation, plan, _ = await plan_tables(table_names, catalogs)
         flows = create_flows(plan)
         now = submitted_at if standing else resources.environment.get_time()
         contract = Contract(
@@ -141,9 +141,9 @@ class Drafter:
             has_default_escrows=not draft.escrows,
             computation=computation,
             schema_digests={
-                owner: compute_schema_digest(computation, flows, owner, catalogs[owner].tables)
+                owner: compute_schema_digest(computation, flows, owner, catalog.tables)
                 for owner in draft.owners
-                if owner in catalogs
+                if (catalog := catalogs.get(owner) or assumed.get(owner)) is not None
             },
             hold_nonces=await self._get_hold_nonces(approvers, catalogs),
             function=draft.function,
@@ -168,6 +168,29 @@ class Drafter:
         await check_conditions(resources, contract, draft.conditions)
         await self._contracts.plans.check_own_group_size(contract)
         return self._contracts.verify_contract(resources.signer.sign(contract), member)
+
+    async def _assume_catalog(
+        self, draft: ContractDraft, table_names: Sequence[_TableName], catalogs: dict[str, Catalog]
+    ) -> dict[str, Catalog]:
+        """If no owner answers, give each the columns of another member's `alliance` tables.
+
+        Like an outdated catalog, this makes an owner refuse the contract if its SQL means
+        something else there.
+        """
+        holders = {owner for owner, _ in table_names} - {ATTACHED_SCHEMA}
+        if holders != {None} or not catalogs.keys().isdisjoint(draft.owners):
+            return {}
+        names = {name for owner, name in table_names if owner is None}
+        own = await self._catalogs.get_catalogs([self._resources.member])
+        for catalog in (own | catalogs).values():
+            tables = [PublishedTable(t.name, t.columns) for t in catalog.tables if t.name in names]
+            if len(tables) == len(names):
+                return {
+                    owner: Catalog(owner, tuple(tables), (), ())
+                    for owner in draft.owners
+                    if not self._catalogs.get_invalidated_tables(owner)  # These may have limits.
+                }
+        return {}
 
     async def _check_versions(self, contract: Contract, started_at: float) -> None:
         """Refuse at once what a party would refuse. One that does not answer checks for itself."""
@@ -272,13 +295,18 @@ class Drafter:
     def _rank_escrows(self, draft: ContractDraft, recipients: Sequence[str]) -> list[str]:
         """Order the members by preference as a default escrow.
 
-        An escrow's operator can read the fragments, so those who get the result come last. The
+        An escrow's operator can read the fragments, so those who get the result come last. Owners
+        precede them: they are busy scanning, and a revocation has to wait for every sender. The
         rest depends only on the owners, so that contracts that could share a step meet.
         """
         interested = {self._resources.member, *(name.partition("/")[0] for name in recipients)}
         owners = compute_digest(sorted(draft.owners))
         names = (member.name for member in self._resources.environment.roster)
-        return sorted(names, key=lambda name: (name in interested, compute_digest((owners, name))))
+
+        def get_rank(name: str) -> tuple[bool, bool, str]:
+            return name in interested, name in draft.owners, compute_digest((owners, name))
+
+        return sorted(names, key=get_rank)
 
     async def _choose_escrows(
         self,

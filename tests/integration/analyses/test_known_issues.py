@@ -18,17 +18,6 @@ def alliance(create_alliance):
 
 
 @shows_bug
-def test_submission_waits_for_the_only_owner_of_an_alliance_table(alliance):
-    alliance.kill_node("bank_02", 0)
-    contract = create_contract("SELECT count(*) FROM alliance.accounts", ["bank_02"])
-    try:
-        run = alliance.connect("bank_01").submit(contract, timeout_seconds=15)
-    except TimeoutError:
-        run = None
-    assert run is not None
-
-
-@shows_bug
 def test_owner_with_a_group_size_approves_a_run_from_its_outage(alliance):
     officer = alliance.connect("bank_02", "officer")
     officer.apply_policy({**DEFAULT_POLICY, "tables": {"accounts": {"min_group_size": 5}}})

@@ -1,3 +1,4 @@
+import pyarrow
 import pytest
 
 from tests.support.alliances import (
@@ -71,3 +72,26 @@ def test_catalog_list_names_the_members_that_did_not_answer(create_module_allian
     for members in ((), ("bank_02",)):
         catalogs = alliance.connect("bank_01").list_catalogs(members)
         assert catalogs.unavailable_members == ("bank_02",)
+
+
+@pytest.mark.parametrize(("owner_value", "is_delivered"), [(7, True), (7.5, False)])
+def test_run_waits_for_the_only_owner_of_an_alliance_table(
+    create_alliance, owner_value, is_delivered
+):
+    alliance = create_alliance(bank_count=3, nodes_per_bank=1, synthetic_row_count=0)
+    for bank, value in (("bank_01", 1), ("bank_02", owner_value)):
+        alliance.connect(bank, "admin").load_table("fees", pyarrow.table({"amount": [value]}))
+    alliance.kill_node("bank_02", 0)
+    contract = create_contract(owners=["bank_02"], escrows=["bank_03"])
+    run = alliance.connect("bank_01").submit(contract | {"sql": "SELECT amount FROM alliance.fees"})
+    alliance.start_nodes([("bank_02", 0)])
+    if is_delivered:
+        assert run.fetch_result(TIMEOUT_SECONDS).to_pylist() == [{"amount": 7}]
+    else:
+        assert_refused(run, "input_unavailable", "bank_02")
+
+
+@pytest.mark.parametrize("owners", [["bank_02"], ["bank_03", "bank_04"], ["bank_02", "bank_05"]])
+def test_default_escrows_list_the_owners_last(analyst, owners):
+    escrows = analyst.explain(create_contract(owners=owners, escrows=None)).escrows
+    assert set(escrows[-len(owners) :]) == set(owners) != set(escrows)
