@@ -11,6 +11,7 @@ from tests.support.simulator.alliance.restore_scenarios import RESTORE_SCENARIOS
 from tests.support.simulator.alliance.retention_scenarios import RETENTION_SCENARIOS
 from tests.support.simulator.alliance.returns import RETURN_SCENARIOS
 from tests.support.simulator.alliance.scenarios import ALL_SCENARIOS
+from tests.support.simulator.alliance.standing_scenarios import STANDING_SCENARIOS
 from tests.support.simulator.alliance.step_scenarios import STEP_SCENARIOS
 from tests.support.simulator.runner import find_violation, run_seed, run_seeds, run_simulation
 
@@ -38,6 +39,7 @@ def test_seed_replays_identically():
         *STEP_SCENARIOS,
         *PURGE_SCENARIOS,
         *ATTACHMENT_SCENARIOS,
+        *STANDING_SCENARIOS,
     ],
 )
 def test_scenario_has_no_violation(scenario):

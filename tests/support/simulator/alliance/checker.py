@@ -22,6 +22,7 @@ from tests.support.simulator.alliance.data import (
     is_exact_cover,
 )
 from tests.support.simulator.alliance.planner import create_plan, list_releasable_specs
+from tests.support.simulator.alliance.standing_checker import StandingChecker, get_public_id
 
 
 def _includes(recipients, name):
@@ -36,6 +37,7 @@ class Checker:
         self.consents = {member.name: MemberConsents(member.name) for member in world.members}
         self.dishonest_member = None  # It can expect nothing, and its consent is not checked.
         self.contracts = {}
+        self._standing = StandingChecker(world, self.contracts)
         self.request_secrets = {}  # By key id, also after the owner has deleted the key
         self.purge_steps = {}  # (owner, snapshot id) -> the step at which its purge was confirmed
         self._signing_times = {}  # By contract id
@@ -67,6 +69,7 @@ class Checker:
             earlier_escrows = approvals.get(document.contract_id, ())
             approvals[document.contract_id] = {*earlier_escrows, *document.escrows}
             self._observe_pin(document, signed.member, document.snapshots)
+            self._standing.observe_approval(signed.member, document)
         elif isinstance(document, Permit):
             self._issuers[document.attempt_id].add(signed.member)
             if document.snapshots:  # A node that failed may have decided the pin without signing it
@@ -355,7 +358,7 @@ class Checker:
         contract = self.contracts[contract_id]
         for member in self._list_approvers(contract_id):
             for scope, generation in self.consents[member].find_revocations(
-                contract_id, contract, escrow
+                get_public_id(contract_id, contract), contract, escrow
             ):
                 yield (member, scope), generation
 
@@ -377,7 +380,7 @@ class Checker:
         contract = self.contracts[contract_id]
         for member in self._list_approvers(contract_id):
             is_allowed = self.consents[member].allows_flow(
-                contract_id, contract, escrow, start_step, row_count
+                get_public_id(contract_id, contract), contract, escrow, start_step, row_count
             )
             self._require(is_allowed, "P1", f"{flow} without the consent of {member}")
 

@@ -5,7 +5,7 @@ taken effect, so it can justify a flow but never forbids one.
 """
 
 from collections import defaultdict
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cache
 
 from consentry.policy.document import parse_policy
@@ -22,6 +22,10 @@ class PolicyTerms:
     max_result_rows: int | None = None
     retaining_escrows: tuple[str, ...] = ()  # They may retain all tables, for `RETAINED_PURPOSE`
     postconditions: tuple[str, ...] = ()
+    condition: str | None = None  # The rule also needs it. Only its scenario checks that.
+
+    def add_condition(self, condition):
+        return replace(self, condition=condition)
 
 
 @cache
@@ -30,8 +34,9 @@ def create_policy(terms):
     if terms.postconditions:
         conditions["post"] = list(terms.postconditions)
     when = " || ".join(f'contract.purpose == "{name}"' for name in terms.purposes) or "false"
+    when = f"({when}) && {terms.condition}" if terms.condition else when
     rule = {"name": RULE_NAME, "when": when, "action": "approve", "conditions": conditions}
-    rule["allow_join_keys"] = True
+    rule["allow_join_keys"] = rule["allow_standing"] = True
     policy = {"trusted_escrows": list(terms.trusted_escrows), "host_for": ["*"], "rules": [rule]}
     if terms.retaining_escrows:
         entry = {"table": "*", "columns": ["*"], "escrows": list(terms.retaining_escrows)}

@@ -13,6 +13,7 @@ from tests.support.simulator.alliance import (
     retention_scenarios,
     returns,
     scenarios,
+    standing_scenarios,
     step_scenarios,
 )
 from tests.support.simulator.alliance.escrow_mutations import group_mutations
@@ -42,6 +43,7 @@ MUTATIONS = {
     **attachment_scenarios.MUTATIONS,
     **restore_scenarios.MUTATIONS,
     **retention_scenarios.MUTATIONS,
+    **standing_scenarios.MUTATIONS,
     **step_scenarios.MUTATIONS,
     **group_mutations(
         scenarios.revoke_during_execution,

@@ -16,6 +16,7 @@ class MemberStorage:
         self.part_count = part_count  # Of each table
         self.snapshot_numbers = dict.fromkeys(TABLES, 1)  # A load increments one
         self.columns = COLUMNS  # Of every table
+        self.complete_through = None  # Of every table
         self.blob_holders = {}
         self.deleted_blob_ids = set()
 
@@ -50,9 +51,10 @@ class FakeStorage:
 
     async def list_tables(self):
         numbers = dict(self._storage.snapshot_numbers)
+        fields = {"complete_through": self._storage.complete_through}
         await self._reach_majority()
         return {
-            name: TableInfo(name, self._storage.columns, f"{name}.{number}", 1, 1, 0.0, "admin")
+            name: TableInfo(name, self._storage.columns, f"{name}.{number}", 1, 1, 0.0, "admin", **fields)
             for name, number in numbers.items()
         }
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import itertools
 
 from consentry.model.errors import (
@@ -178,6 +179,12 @@ class Analyst:
     async def start_run(self, contract_id):
         await self._call(lambda gateway: gateway.start_run(ANALYST, contract_id, self._key))
 
+    def create_follower(self, status):
+        """Return the analyst of a later run of this standing contract."""
+        follower = copy.copy(self)
+        follower.status, follower._result_id, follower._fetch_refusal = status, None, None
+        return follower
+
     async def refresh_status(self, wait_seconds):
         run_id = self.status.run_id
         await self._call(
@@ -255,7 +262,7 @@ class Analyst:
         world.require(self._result_id == result_id, "P4", "two fetches returned different results")
         derived = world.derived[result_id]
         world.require(
-            derived.contract_id == self.status.contract_id, "P4", "another contract's result"
+            derived.contract_id == self.status.executed_contract_id, "P4", "another contract's result"
         )
         for item in derived.slices:
             is_fresh = (
