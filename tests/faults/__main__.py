@@ -37,6 +37,7 @@ def parse_arguments():
     add("--seed", type=int, default=1, help="seed of the data, load and faults (default: 1)")
     add("--rate", type=float, default=5, help="analyses per second (default: 5)")
     add("--wave", type=int, default=300, help="analyses at once, every 150 s (default: 300)")
+    add("--schedules", type=int, default=0, help="schedules that fire every minute throughout")
     add("--banks", type=int, default=6, help="banks of 5 nodes (default: 6)")
     add("--fault-seconds", type=float, default=10, help="longest fault (default: 10)")
     add("--output", type=Path, help="new directory for the history and the alliance")
@@ -65,7 +66,9 @@ def record_history(arguments):
     directory.mkdir(parents=True, exist_ok=arguments.output is None)
     recorder = Recorder(directory / "history.jsonl")
     print(f"seed {arguments.seed}; history in {recorder.path}", flush=True)
-    load = Load(arguments.seed, arguments.duration, arguments.rate, arguments.wave)
+    load = Load(
+        arguments.seed, arguments.duration, arguments.rate, arguments.wave, arguments.schedules
+    )
     if arguments.alliance:
         alliance = LocalAlliance(arguments.alliance)
         run_without_faults(alliance, recorder, load)

@@ -89,7 +89,7 @@ class Services:
         self.catalog = CatalogPublisher(resources, self.policies)
         validity = Validity(resources, contracts, self.policies, decisions)
         self.reviews = Reviews(resources, contracts, decisions, validity)
-        self.holdings = Holdings(resources)
+        self.holdings = Holdings(resources, contracts)
         reconciliation = Reconciliation(resources, contracts, self.policies, self.holdings)
         coverage = Coverage(resources, contracts, self.policies)
         self.policy_previews = PolicyPreviews(

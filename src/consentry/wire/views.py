@@ -283,6 +283,7 @@ class Holding(Struct, frozen=True):
     contract_id: str
     tables: tuple[str, ...]
     expires_at: float
+    child_contract_id: str | None = None  # As in `RunStatus`
 
     @property
     def position(self) -> tuple[float, str]:

@@ -46,7 +46,8 @@ def measure_availability(history):
 
 def _iter_runs(history):
     for analysis in history.analyses.values():
-        yield analysis, analysis.submitted_at, False
+        if "schedule" not in analysis.terms:  # A window has no deadline.
+            yield analysis, analysis.submitted_at, False
         for entry in analysis.reruns[:1]:
             yield analysis, entry["start"], True
 

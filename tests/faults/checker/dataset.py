@@ -5,6 +5,7 @@ A result therefore names the snapshots that it was computed from. `cases` also l
 """
 
 import hashlib
+from datetime import UTC, datetime
 from typing import NamedTuple
 
 import duckdb
@@ -21,6 +22,7 @@ CASE_BATCH_ROW_COUNT = 100
 MARKER_PATTERN = "marker-[0-9a-f]{32}"
 FUNCTION_RULE = "function"  # Approves the function `add_nonce`, by its hash, for one purpose
 FUNCTION_PURPOSE = "fraud_2"
+MONITOR_RULE = "monitoring"  # The only one with `allow_standing`
 SLOW_FUNCTION_SECONDS = 3
 ATTACHED_AMOUNTS = range(0, 300_000, 3)
 JOIN_KEY_RULES = ("fraud_0", "fraud_1")  # Those with `allow_join_keys`
@@ -72,6 +74,13 @@ TEMPLATES = {
         """SELECT _owner AS owner, batch, count(*) AS payment_count, sum(amount)::BIGINT AS total
         FROM alliance.payments WHERE amount >= $min_amount GROUP BY ALL""",
         {"payments": ("batch", "amount")},
+    ),
+    "window": Template(
+        """SELECT _owner AS owner, batch, $window_end AS window_end, sum(amount)::BIGINT AS total
+        FROM alliance.payments
+        WHERE amount >= $min_amount AND payment_id % 7 = epoch($window_start)::BIGINT % 7
+        GROUP BY owner, batch""",
+        {"payments": ("batch", "amount", "payment_id")},
     ),
     "medians": Template(
         """SELECT _owner AS owner, batch, count(DISTINCT payment_id) AS payment_count,
@@ -324,9 +333,9 @@ class PooledTables:
             self._database.execute(f"CREATE TABLE IF NOT EXISTS {table} AS {rows_sql} LIMIT 0")
             self._database.execute(f"INSERT INTO {table} {rows_sql}")
 
-    def compute_summary(self, template, min_amount, last_batches, outer_sql="{}"):
+    def compute_summary(self, template, min_amount, last_batches, outer_sql="{}", window=()):
         """`last_batches` maps each owner to the last batch of its snapshot."""
-        key = template, min_amount, tuple(sorted(last_batches.items())), outer_sql
+        key = template, min_amount, tuple(sorted(last_batches.items())), outer_sql, tuple(window)
         if key not in self._summaries:
             in_snapshot = " OR ".join(f"_owner = '{b}' AND batch <= {n}" for b, n in key[2])
             owners = ", ".join(f"'{owner}'" for owner in last_batches)
@@ -334,7 +343,11 @@ class PooledTables:
             for name in list_tables(template):
                 row_filter = in_snapshot if name == "payments" else f"_owner IN ({owners})"
                 sql = sql.replace(f"alliance.{name}", f"(FROM {name} WHERE {row_filter})")
+            times = (datetime.fromtimestamp(time, UTC).replace(tzinfo=None) for time in window)
+            parameters = dict(zip(("window_start", "window_end"), times, strict=False))
             with self._database.cursor() as cursor:
-                table = cursor.sql(sql, params={"min_amount": min_amount}).to_arrow_table()
+                table = cursor.sql(
+                    sql, params={"min_amount": min_amount, **parameters}
+                ).to_arrow_table()
             self._summaries[key] = summarize_result(table)
         return self._summaries[key]

@@ -39,6 +39,11 @@ class Analysis:
         return self.statuses[0]["contract_id"] if self.statuses else None
 
     @property
+    def proposed_at(self):
+        """For the run of a window, the submission of its standing contract."""
+        return self.terms.get("proposed_at", self.submitted_at)
+
+    @property
     def approvers(self):
         return {self.requester, *self.terms["owners"], *self.terms["approvers"]}
 
@@ -87,7 +92,7 @@ class Analysis:
         terms, scopes = self.terms, []
         for bank in sorted(self.approvers):
             names = {
-                "contract": [self.contract_id],
+                "contract": [terms.get("parent_id", self.contract_id)],
                 "purpose": [terms["purpose"]],
                 "rule": [self.rule],
                 "table": list_tables(terms["template"]) if bank in terms["owners"] else [],
@@ -240,7 +245,7 @@ class History:
                 revocation
                 for scope in analysis.list_scopes()
                 for revocation in self._revocations_by_scope.get(scope, [])
-                if revocation.reinstated_at > analysis.submitted_at
+                if revocation.reinstated_at > analysis.proposed_at
             ]
         return self._revocations_by_key[analysis.key]
 
@@ -297,6 +302,7 @@ class History:
         defaults = {"contract_id": None, "details": {}}
         records = [
             {**defaults, **record, "bank": bank, "start": record["time"]}
+            | ({"contract_id": child_id} if (child_id := record.get("child_contract_id")) else {})
             for bank, read in reads.items()
             for record in read["records"]
         ]
@@ -321,6 +327,13 @@ class History:
             "delivery": "deliveries",
             "permit": "permits",
         }
+        children = defaultdict(list)
+        for analysis in self.analyses.values():
+            children[analysis.terms.get("parent_id")].append(analysis)
+        for record in self.list_audit_records("approval"):  # A parent's precede its children's.
+            for child in children[record["contract_id"]]:
+                child.approved_at.setdefault(record["bank"], record["start"])
+                child.approved_escrows.setdefault(record["bank"], record["details"]["escrows"])
         for record in self.list_audit_records("approval", *list_names):
             analysis = self.by_contract.get(record["contract_id"])
             if analysis is not None and record["kind"] == "approval":

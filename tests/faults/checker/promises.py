@@ -1,4 +1,4 @@
-"""One check per promise of docs/guarantees.md, and four for what other pages promise.
+"""One check per promise of docs/guarantees.md, and others for what other pages promise.
 
 Nothing in this package imports the product.
 """
@@ -11,6 +11,7 @@ from tests.faults.checker.permits import check_permits
 from tests.faults.checker.results import check_results
 from tests.faults.checker.retention import check_retention
 from tests.faults.checker.revocation import check_revocation
+from tests.faults.checker.schedules import check_schedules
 from tests.faults.checker.terms import check_terms
 
 CHECKS = {
@@ -20,6 +21,7 @@ CHECKS = {
     "P4": check_results,
     "P5": check_permits,
     "terms": check_terms,
+    "schedules": check_schedules,
     "retention": check_retention,
     "erasure": check_erasure,
     "operations": check_operations,

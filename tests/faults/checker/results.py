@@ -97,7 +97,9 @@ def _check_result(history, pooled, loads_by_table, analysis, fetch, start, end):
         sql = f"FROM ({sql}) WHERE payee = '{fetch['bank']}'"
     if source is not analysis:
         sql = f"FROM ({sql}) WHERE amount % {ATTACHED_AMOUNTS.step} = 0"
-    expected = pooled.compute_summary(terms["template"], terms["min_amount"], last_batches, sql)
+    expected = pooled.compute_summary(
+        terms["template"], terms["min_amount"], last_batches, sql, terms.get("window", ())
+    )
     if any(result[name] != expected[name] for name in ("row_count", "digest")):
         return [f"{analysis.key}: got {result}, but pooled DuckDB gives {expected}"]
     return []

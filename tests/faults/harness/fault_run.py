@@ -19,6 +19,7 @@ class Load(NamedTuple):
     duration_seconds: float
     analyses_per_second: float
     wave_size: int  # Analyses that are submitted at once, every few minutes
+    schedule_count: int = 0  # They last throughout, so no revocation names a table or a member
 
 
 def run_with_faults(testbed, recorder, load, fault_seconds_max):

@@ -121,24 +121,24 @@ class Users:
                 proposal.create_contract(), proposal.key, attachments=proposal.attachments
             )
             proposal.run = proposal.run or run  # The first one has the latest status
-            entry.update(_describe_status(run.status))
+            entry.update(describe_status(run.status))
         return entry
 
     def wait_for_run(self, proposal, timeout_seconds=TIMEOUT_SECONDS):
         with self._record_analyst_call("status", proposal) as entry:
-            entry.update(_describe_status(proposal.run.wait(timeout_seconds)))
+            entry.update(describe_status(proposal.run.wait(timeout_seconds)))
         return entry
 
     def cancel(self, proposal):
         with self._record_analyst_call("status", proposal, is_cancellation=True) as entry:
-            entry.update(_describe_status(proposal.run.cancel()))
+            entry.update(describe_status(proposal.run.cancel()))
         return entry
 
     def start_second_run(self, proposal):
         proposal.has_second_run = True
         with self._record_analyst_call("start_run", proposal) as entry:
             run = self.connect(proposal.bank).start_run(proposal.run.contract_id)
-            entry.update(_describe_status(run.wait(TIMEOUT_SECONDS)))
+            entry.update(describe_status(run.wait(TIMEOUT_SECONDS)))
         return entry
 
     def fetch_second_result(self, proposal):
@@ -212,7 +212,7 @@ class Users:
     def apply_policy(self, bank, **changed_actions):
         """Return once `bank` has a rule for each of `RULE_PURPOSES`, by default `approve`."""
         actions = {**dict.fromkeys(RULE_PURPOSES, "approve"), **changed_actions}
-        actions[dataset.FUNCTION_RULE] = "approve"
+        actions[dataset.FUNCTION_RULE] = actions[dataset.MONITOR_RULE] = "approve"
         rules = [self._create_rule(name, action) for name, action in actions.items()]
         policy = {"trusted_escrows": ["*"], "host_for": ["*"], "rules": rules}
         if retains_inputs := bank in self.retaining_banks:
@@ -271,7 +271,9 @@ class Users:
         def list_holdings():
             with self.recorder.record_call("list_holdings", bank=bank) as entry:
                 holdings = self.connect(bank, "officer").list_holdings()
-                entry["contract_ids"] = sorted({holding.contract_id for holding in holdings})
+                entry["contract_ids"] = sorted(
+                    {item.child_contract_id or item.contract_id for item in holdings}
+                )
                 entry["object_ids"] = [holding.object_id for holding in holdings]
             return entry
 
@@ -310,6 +312,8 @@ class Users:
             purpose, options = dataset.FUNCTION_PURPOSE, {"function_hashes": [self._function_hash]}
         elif name in dataset.JOIN_KEY_RULES and action == "approve":
             options = {"allow_join_keys": True}
+        elif name == dataset.MONITOR_RULE:
+            options = {"allow_standing": True}
         when = f'contract.purpose == "{purpose}"'
         return {"name": name, "when": when, "action": action, **options}
 
@@ -324,7 +328,7 @@ class Users:
             proposal = self.proposals.get(run.status.title)
             if proposal and (not proposal.has_second_run or run.run_id == proposal.run.run_id):
                 entry = {**listing, "op": "status", "key": proposal.key, "outcome": "ok"}
-                self.recorder.add_entries([{**entry, **_describe_status(run.status)}])
+                self.recorder.add_entries([{**entry, **describe_status(run.status)}])
                 if not run.status.is_finished:
                     proposal.run = run
                     self.wait_for_run(proposal, max(deadline - time.monotonic(), 0))
@@ -364,7 +368,8 @@ def _summarize_body(body):
         return {"error": repr(error)}
 
 
-def _describe_status(status):
+def describe_status(status):
     names = ("run_id", "contract_id", "state", "reason", "message", "escrow")
     fields = {name: getattr(status, name) for name in names}
+    fields["contract_id"] = status.executed_contract_id
     return {**fields, "reused_steps": list(status.reused_intermediates)}

@@ -12,6 +12,7 @@ from functools import partial
 from tests.faults.checker.dataset import FUNCTION_RULE
 from tests.faults.harness.analyses import SHORT_VALIDITY_SECONDS, draw_proposal, draw_weighted
 from tests.faults.harness.case_table import CaseTable
+from tests.faults.harness.monitors import Monitor
 from tests.faults.harness.proposal import RULE_PURPOSES
 from tests.faults.harness.users import TIMEOUT_SECONDS, is_determinate, map_in_threads, repeat_call
 
@@ -30,6 +31,8 @@ _SCOPE_KINDS = ("table", "purpose", "counterparty", "escrow", "rule")
 _CASE_TEMPLATES = ("cases", "wide_cases")
 _CASE_OWNER_COUNT = 2  # The second one lets escrows retain inputs
 _ADMISSION_SECONDS = 8
+_LASTING_EVERY_SECONDS = (53, 59, 60, 61)
+_SHORT_SCHEDULE_SECONDS = 8
 
 
 class Workload:
@@ -40,6 +43,7 @@ class Workload:
         self._seed = load.seed
         self._rate = load.analyses_per_second
         self._wave_size = load.wave_size
+        self._load = load
         self._executor = ThreadPoolExecutor(_THREAD_COUNT_MAX)
         self._stopped = threading.Event()
         self._ready_runs = deque(maxlen=_RECENT_RUN_COUNT)
@@ -48,7 +52,12 @@ class Workload:
 
     def __enter__(self):
         users = self._users
-        scope_kinds = deque(_SCOPE_KINDS)
+        scope_kinds = deque(("purpose", "rule") if self._load.schedule_count else _SCOPE_KINDS)
+        for index in range(self._load.schedule_count):
+            generator = random.Random(f"{self._seed}/schedules/{index}")
+            arguments = generator.choice(_LASTING_EVERY_SECONDS), self._load.duration_seconds
+            self._start_task(self._run_monitor, generator, *arguments, index % 20 == 0)
+        self._start_actor("monitors", 15, self._start_short_monitor)
         for bank in users.banks[:_CASE_OWNER_COUNT]:
             table = CaseTable(users, bank, self._seed)
             table.create_table()
@@ -175,6 +184,38 @@ class Workload:
             and users.wait_for_run(proposal).get("state") == "ready"
             and users.fetch(proposal)["outcome"] == "ok"
         )
+
+    def _start_short_monitor(self, generator):
+        is_revoked = generator.random() < 0.5
+        self._start_task(self._run_monitor, generator, 2, _SHORT_SCHEDULE_SECONDS, is_revoked)
+
+    def _run_monitor(self, generator, every_seconds, duration_seconds, is_revoked):
+        monitor, windows = Monitor(self._users, generator, every_seconds), []
+        self._stopped.wait(generator.uniform(0, duration_seconds / 20))
+        if not monitor.submit():
+            return
+
+        def end_schedule():
+            self._stopped.wait(duration_seconds * (generator.uniform(0.4, 1) if is_revoked else 1))
+            if is_revoked:
+                scope = (
+                    generator.choice(monitor.proposal.approvers),
+                    "contract",
+                    monitor.contract_id,
+                )
+                repeat_call(partial(self._users.call_scope, "revoke", *scope))
+                self._probe_runs(windows[::-1])
+                self._stopped.wait(2 * every_seconds)
+            monitor.stop()
+
+        self._start_task(end_schedule)
+        for window in monitor.iter_windows():
+            windows.append(window)
+            self._start_task(self._deliver_window, window)
+
+    def _deliver_window(self, window):
+        if repeat_call(partial(self._users.wait_for_run, window))["state"] == "ready":
+            repeat_call(partial(self._users.fetch, window), is_determinate)
 
     def _change_table(self, table, generator):
         """A cycle always ends, so that even a short run has every kind of change."""

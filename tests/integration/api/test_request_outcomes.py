@@ -95,6 +95,11 @@ class Cases:
     def start_run(self):
         return Case("analyst", None, {"contract_id": self.submit_pending_run().contract_id})
 
+    def stop_schedule(self):
+        self._load_table()
+        run = self._analyst.submit(self._create_contract() | {"schedule": {"every": "1h"}})
+        return Case("analyst", None, {"contract_id": run.contract_id}, audit_kind="schedule_ended")
+
     def cancel_run(self):
         return Case("analyst", None, {"run_id": self.submit_pending_run().run_id})
 

@@ -8,6 +8,7 @@ from itertools import cycle
 from msgspec.structs import replace
 
 from consentry.consent.approval.validity import find_local_decision, read_decisions
+from consentry.consent.contracts import Contracts
 from consentry.consent.messages import DeleteDerivedData, ListHoldings
 from consentry.consent.notifications import notify_requester
 from consentry.consent.resources import Resources
@@ -108,8 +109,9 @@ async def delete_dependents(
 
 
 class Holdings:
-    def __init__(self, resources: Resources) -> None:
+    def __init__(self, resources: Resources, contracts: Contracts) -> None:
         self._resources = resources
+        self._contracts = contracts
         self._repeated_keys: set[str] = set()  # Pending deletions that this node is repeating
         self.reconcile_escrows: Callable[[], Awaitable[None]] | None = None
 
@@ -138,7 +140,15 @@ class Holdings:
         replies = await resources.poll_members(requests, _LISTING_TIMEOUT_SECONDS)
         holdings = [holding for reply in replies.values() for holding in reply]
         holdings.sort(key=lambda holding: holding.position, reverse=True)
-        return holdings[:limit], [escrow for escrow in requests if escrow not in replies]
+        unavailable = [escrow for escrow in requests if escrow not in replies]
+        return list(map(self._name_parent, holdings[:limit])), unavailable
+
+    def _name_parent(self, holding: Holding) -> Holding:
+        if (
+            public_id := self._contracts.find_public_id(holding.contract_id)
+        ) == holding.contract_id:
+            return holding
+        return replace(holding, contract_id=public_id, child_contract_id=holding.contract_id)
 
     async def request_deletions(self, target: ScopeGeneration) -> None:
         """Tell requesters and escrows of a revocation. Safety does not depend on this."""

@@ -164,11 +164,15 @@ async def forge_children(seed):
 
         async def call_owner(caller, request):
             with contextlib.suppress(ConsentryError):
-                return await caller.process.create_task(caller.transport.call(owner.node, request))
+                return await caller.process.run(caller.transport.call, owner.node, request)
 
         async def propose(slot, index, values=(), **changes):
             values = get_values(parent) | windows.get_values(windows.ends[index]) | dict(values)
-            arguments = create_parameters(values), parent.created_at, world.random.randbytes(8).hex()
+            arguments = (
+                create_parameters(values),
+                parent.created_at,
+                world.random.randbytes(8).hex(),
+            )
             child = create_child(entry.contract_id, parent, *arguments, is_scheduled=True)
             signed = machine.signer.sign(replace(child, **changes))
             return await call_owner(machine, RequestApproval(signed, "requester.1", 0, slot))
@@ -184,7 +188,9 @@ async def forge_children(seed):
             await propose(slot, index)
         (escrow,) = world.list_machines(ESCROW)
         names = {"contract_id": entry.contract_id, "run_id": "requester.1", "escrow": ESCROW}
-        attempt = Attempt(kind="execution", slot=0, holder=escrow.node, boot_id="", nonce="", **names)
+        attempt = Attempt(
+            kind="execution", slot=0, holder=escrow.node, boot_id="", nonce="", **names
+        )
         grant = await call_owner(escrow, RequestPermit(attempt))
         world.require(grant is None, "P1", "a standing contract itself has a permit")
         assert first_reply.approval is not None
@@ -244,7 +250,12 @@ MUTATIONS = {
     **group_mutations(
         forge_children,
         child_has_other_terms=[Edit(_VERIFY, "if child != create", "if False and create")],
-        child_exceeds_limits=[Edit(_VERIFY, "if not is_within_limits", "if 0 and is_within_limits")],
+        child_exceeds_limits=[
+            Edit(_VERIFY, "if not is_within_limits", "if 0 and is_within_limits"),
+            Edit(
+                "contracts.standing:_check_terms", "not limits.allows_value(values[name])", "False"
+            ),
+        ],
         child_has_other_window=[
             Edit(_VERIFY, "create_parameters(windows.get_values(end))", "child.parameters[1:]")
         ],

@@ -54,7 +54,9 @@ class FakeStorage:
         fields = {"complete_through": self._storage.complete_through}
         await self._reach_majority()
         return {
-            name: TableInfo(name, self._storage.columns, f"{name}.{number}", 1, 1, 0.0, "admin", **fields)
+            name: TableInfo(
+                name, self._storage.columns, f"{name}.{number}", 1, 1, 0.0, "admin", **fields
+            )
             for name, number in numbers.items()
         }
 

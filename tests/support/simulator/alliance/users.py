@@ -262,7 +262,9 @@ class Analyst:
         world.require(self._result_id == result_id, "P4", "two fetches returned different results")
         derived = world.derived[result_id]
         world.require(
-            derived.contract_id == self.status.executed_contract_id, "P4", "another contract's result"
+            derived.contract_id == self.status.executed_contract_id,
+            "P4",
+            "another contract's result",
         )
         for item in derived.slices:
             is_fresh = (
