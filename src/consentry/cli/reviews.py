@@ -15,6 +15,7 @@ from consentry.cli.common import (
     print_fields,
     print_line,
     print_result,
+    print_table,
 )
 from consentry.cli.flows import print_flows
 
@@ -28,10 +29,32 @@ _contract_ids_argument = click.argument(
 
 @click.command(cls=Command)
 @limit_option
-def pending(limit: int) -> None:
+@click.option("--requester", metavar="MEMBER[/USER]", help="Only this requester's.")
+@click.option("--purpose", help="Only those with this purpose.")
+@click.option(
+    "--template-hash", "--template", "template_hash", help="Only those whose hash starts with this."
+)
+@click.option("--group-by", metavar="FIELDS", help="Count by requester, user, purpose or template.")
+def pending(limit: int, group_by: str | None, **filters: str | None) -> None:
     """List the contracts that wait for an officer."""
-    found = connect().list_pending(limit)
-    print_result(found, lambda: _print_list(found, limit))
+    if group_by is None:
+        found = connect().list_pending(limit, **filters)
+        return print_result(found, lambda: _print_list(found, limit))
+    groups = connect().group_pending(group_by, min(limit, 1000), **filters)
+    names = [name.capitalize() for name in (groups[0].values if groups else ())]
+    rows = (
+        (
+            *(value[:12] if name == "template" else value for name, value in item.values.items()),
+            f"{item.count:,}",
+            format_time(item.received_at),
+            item.contract_id[:12],
+            item.title,
+        )
+        for item in groups
+    )
+    print_result(
+        groups, lambda: print_table((*names, "Count", "Oldest", "Contract", "Title"), rows)
+    )
 
 
 @click.command(cls=Command)

@@ -114,6 +114,7 @@ class Client(BlockingWrapper):
     get_run = _wrap_run(AsyncClient.get_run)
 
     list_pending = wrap_coroutine(AsyncClient.list_pending)
+    group_pending = wrap_coroutine(AsyncClient.group_pending)
     list_contracts = wrap_coroutine(AsyncClient.list_contracts)
     get_contract = wrap_coroutine(AsyncClient.get_contract)
     approve = wrap_coroutine(AsyncClient.approve)

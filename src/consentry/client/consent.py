@@ -1,7 +1,7 @@
 """What officers do: review contracts, revoke and reinstate, and set the policy."""
 
 import secrets
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, TypedDict, Unpack
 
 from consentry.client.documents import Document, check_policy_base, encode_policy
@@ -28,7 +28,13 @@ from consentry.wire.api import (
 )
 from consentry.wire.consent import Scope, ScopeKind
 from consentry.wire.contract import Conditions
-from consentry.wire.views import ContractInfo, Holding, RevocationPreview, RevocationStatus
+from consentry.wire.views import (
+    ContractInfo,
+    Holding,
+    PendingGroup,
+    RevocationPreview,
+    RevocationStatus,
+)
 
 # A node that cannot record a revocation within this time loses it to the next node.
 REVOKE_WAIT_SECONDS_MAX = 2.0
@@ -72,10 +78,37 @@ def _create_query(arguments: ScopeArguments) -> dict[str, str]:
 
 
 class ConsentMethods(ClientBase):
-    async def list_pending(self, limit: int | None = None) -> list[ContractInfo]:
-        """Return the contracts that wait for a decision of this member's officers."""
-        pages = self._session.iter_pages("/v1/pending", ContractInfo, limit=limit)
+    async def list_pending(
+        self,
+        limit: int | None = None,
+        *,
+        requester: str | None = None,
+        purpose: str | None = None,
+        template_hash: str | None = None,
+    ) -> list[ContractInfo]:
+        """Return the contracts that wait for a decision of this member's officers, oldest first.
+
+        `requester` is a member or `<member>/<user>`, and `template_hash` may be a hash's start.
+        """
+        query = {"requester": requester, "purpose": purpose, "template_hash": template_hash}
+        pages = self._session.iter_pages("/v1/pending", ContractInfo, query=query, limit=limit)
         return [contract async for contract in pages]
+
+    async def group_pending(
+        self,
+        group_by: Sequence[str] = ("template",),
+        limit: int = 1000,
+        *,
+        requester: str | None = None,
+        purpose: str | None = None,
+        template_hash: str | None = None,
+    ) -> list[PendingGroup]:
+        """Count the pending contracts by requester, user, purpose or template, largest first."""
+        fields = group_by if isinstance(group_by, str) else ",".join(group_by)
+        filters = {"requester": requester, "purpose": purpose, "template_hash": template_hash}
+        query = {"group_by": fields, "limit": limit, **filters}
+        path = "/v1/pending-groups"
+        return await self._session.request("GET", path, list[PendingGroup], query=query)
 
     async def list_contracts(self, limit: int | None = None) -> list[ContractInfo]:
         """Return the contracts that this member was asked to approve."""

@@ -1,11 +1,12 @@
 """The revocation scopes of an approval, and their generations."""
 
+from consentry.contracts.hashes import get_template_hash
 from consentry.ledger.interface import Record
 from consentry.model.encoding import decode
 from consentry.policy.evaluation import Evaluation
 from consentry.wire.consent import MEMBER_SCOPE_KINDS, Scope
 from consentry.wire.contract import Contract
-from consentry.wire.records import ReviewRecord, ScopeGeneration, ScopeRecord
+from consentry.wire.records import ReviewRecord, ReviewSummary, ScopeGeneration, ScopeRecord
 
 SCOPE_PREFIX = "scope/"
 REVOCATION_GROUP = "revocation"  # Open until acknowledged
@@ -14,6 +15,13 @@ REVOCATION_GROUP = "revocation"  # Open until acknowledged
 def get_review_prefix(contract_id: str) -> str:
     """Return the prefix of the contract's reviews. The id of the waiting run follows it."""
     return f"review/{contract_id}/"
+
+
+def summarize_review(contract: Contract) -> ReviewSummary:
+    requester = f"{contract.requester}/{contract.requester_user}"
+    return ReviewSummary(
+        requester, contract.purpose, get_template_hash(contract), contract.title[:100]
+    )
 
 
 def list_scopes(

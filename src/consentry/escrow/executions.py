@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from consentry.consent.approval.policies import Policies
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.permits.attempts import MemberUnavailableError
+from consentry.consent.quotas import create_quota_error, is_scheduled
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
 from consentry.escrow.attempts import AttemptStoppedError
@@ -31,6 +32,7 @@ from consentry.escrow.messages import (
     ReportWait,
     create_probe,
 )
+from consentry.escrow.store.hosted import HostedObjects
 from consentry.escrow.store.saved_steps import Reuse, SavedSteps
 from consentry.escrow.waits import PHASE_REASONS, get_wait_reason
 from consentry.model.errors import (
@@ -41,16 +43,19 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import NodeId
-from consentry.policy.document import matches_member
+from consentry.policy.document import Policy, matches_member
+from consentry.policy.quotas import find_quota
 from consentry.protocol.issuing import check_members
 from consentry.runtime.task_index import TaskIndex
 from consentry.runtime.tasks import wait_for_first
 from consentry.runtime.timings import Stopwatch
 from consentry.transport.hedging import hedge, wait_until_unreachable
 from consentry.transport.interface import Peer
+from consentry.wire.contract import Contract
 
 _DATA_DEPENDENT_REASONS = (RefusalReason.EXECUTION_FAILED, RefusalReason.POSTCONDITION_FAILED)
 _REPORT_INTERVAL_SECONDS = 0.5
+_QUOTA_DELAY_SECONDS = 3.0  # The driver of a window would otherwise ask again within a second.
 _BUSY_SILENCE_SECONDS = 3.0  # A large job saturates its node's link
 
 _logger = logging.getLogger(__name__)
@@ -65,6 +70,7 @@ class Executions:
         cancellations: Cancellations,
         jobs: Jobs,
         saved_steps: SavedSteps,
+        hosted: HostedObjects,
     ) -> None:
         self._resources = resources
         self._contracts = contracts
@@ -72,6 +78,7 @@ class Executions:
         self._cancellations = cancellations
         self._jobs = jobs
         self._saved_steps = saved_steps
+        self._hosted = hosted
         self._requests = TaskIndex[ExecutionReply](resources.tasks)
         # These wait for no other request of the run, so any node may wait for them.
         self._local_jobs = TaskIndex[ExecutionReply](resources.tasks)
@@ -119,6 +126,20 @@ class Executions:
         )
         return reuse.labels if reuse and is_usable else ()
 
+    async def _has_storage(self, contract: Contract, policy: Policy) -> bool:
+        """At `max_stored_bytes`, return False for a schedule's window, and refuse any other run."""
+        requester, name = contract.requester, "max_stored_bytes"
+        if (
+            quota := find_quota(policy.quotas, requester)
+        ) is None or quota.max_stored_bytes is None:
+            return True
+        objects = await self._hosted.list_objects(requester)
+        if sum(item.byte_count for item in objects) < quota.get_limit(name):
+            return True
+        if is_scheduled(contract):
+            return False
+        raise create_quota_error(self._resources.member, requester, name, quota)
+
     async def _route_job(self, entry: SignedContract, request: ExecuteRun) -> ExecutionReply:
         """Run the job here, or on the node that holds all pieces of its saved steps."""
         resources, contract = self._resources, entry.contract
@@ -136,6 +157,9 @@ class Executions:
                     member,
                     f"{member} does not host jobs of {contract.requester}. List another escrow.",
                 )
+            if not await self._has_storage(contract, policy):
+                await asyncio.sleep(_QUOTA_DELAY_SECONDS)
+                return ExecutionReply(None, (member,), "quota")
             roster = resources.environment.roster
             if missing := tuple(name for name in contract.approvers if name not in roster):
                 return ExecutionReply(None, missing, "roster")

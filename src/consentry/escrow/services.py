@@ -14,6 +14,7 @@ from consentry.escrow.jobs import Jobs
 from consentry.escrow.load_reports import LoadReports
 from consentry.escrow.results import ResultSender
 from consentry.escrow.stages.sessions import Sessions
+from consentry.escrow.store.hosted import HostedObjects
 from consentry.escrow.store.object_store import ObjectStore
 from consentry.escrow.store.objects import RETAINED_GROUP, SAVED_STEP_GROUP
 from consentry.escrow.store.requests import StoreRequests
@@ -42,7 +43,15 @@ def start_escrow(
     jobs = Jobs(
         resources, contracts, admission, runner, key_sender, sessions, saved_steps, pieces, store
     )
-    executions = Executions(resources, contracts, policies, cancellations, jobs, saved_steps)
+    executions = Executions(
+        resources,
+        contracts,
+        policies,
+        cancellations,
+        jobs,
+        saved_steps,
+        HostedObjects(resources, store),
+    )
     executions.start()
     LoadReports(resources, policies, admission, executions, saved_steps).start()
     cancellations.start()

@@ -33,7 +33,7 @@ _TEXT_REASONS: dict[str, WaitReason] = {
 def get_wait_reason(error: Exception) -> WaitReason:
     """Classify the retryable failure of a call to another member."""
     if isinstance(error, OverloadedError):
-        return "overload"
+        return "quota" if "quota of max_running" in str(error) else "overload"
     if isinstance(error, DiskWriteError) or isinstance(error.__cause__, SpoolWriteError):
         return "disk"
     if isinstance(error, AttemptFailedError | CorruptFileError):

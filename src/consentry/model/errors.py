@@ -19,6 +19,7 @@ class RefusalReason(StrEnum):
     EXECUTION_FAILED = "execution_failed"
     INPUT_UNAVAILABLE = "input_unavailable"
     NOT_RECIPIENT = "not_recipient"
+    QUOTA_EXCEEDED = "quota_exceeded"
     RESULT_EVICTED = "result_evicted"
 
 

@@ -26,6 +26,7 @@ from consentry.consent.permits.issued import IssuedPermits
 from consentry.consent.permits.issuer import Permits
 from consentry.consent.permits.open_permits import OpenPermitIndex
 from consentry.consent.permits.releases import ReleaseLog
+from consentry.consent.quotas import Quotas
 from consentry.consent.resources import Resources
 from consentry.consent.rollback.hold_confirmations import HoldConfirmations
 from consentry.consent.rollback.older_attempts import OlderAttempts
@@ -74,7 +75,8 @@ class Services:
         self.policies = Policies(resources)
         decisions = Decisions(resources, contracts, self.policies)
         open_permits = OpenPermitIndex(ledger)
-        permits = Permits(resources, contracts, self.policies, decisions, open_permits)
+        quotas = Quotas(resources, self.policies, open_permits)
+        permits = Permits(resources, contracts, self.policies, decisions, open_permits, quotas)
         attempts = Attempts(resources)
         releases = ReleaseLog(resources, contracts)
         self.request_keys = RequestKeys(resources, releases)
@@ -130,7 +132,7 @@ class Services:
             self.catalog.start,
             catalogs.start,
             drafter.start,
-            Approvals(resources, contracts, decisions, permits).start,
+            Approvals(resources, contracts, decisions, permits, quotas).start,
             permits.start,
             FrameSender(resources, contracts, releases).start,
             Preconditions(resources, contracts, releases).start,

@@ -16,6 +16,7 @@ from consentry.model.conversion import convert_document, describe_value
 from consentry.model.documents import load_document, reraise_as
 from consentry.model.errors import InvalidPolicyError, InvalidRequestError
 from consentry.policy.preconditions import check_preconditions
+from consentry.policy.quotas import Quota, check_quotas
 from consentry.policy.retention import RetentionEntry, normalize_entry
 from consentry.policy.variables import RULE_DIALECT
 from consentry.wire.contract import Conditions
@@ -73,6 +74,7 @@ class Policy(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
     retained_inputs: tuple[RetentionEntry, ...] = ()
     intended_names: tuple[str, ...] = ()  # Members, tables and `table.column` that may not exist
     allow_group_size_waiver: bool = True
+    quotas: tuple[Quota, ...] = ()
 
     @property
     def entries(self) -> tuple[Rule | Template, ...]:
@@ -135,6 +137,7 @@ def parse_policy(document: Mapping[str, Any] | str | bytes) -> Policy:
         validation.MEMBER_PATTERN.check_names("trusted_escrows", policy.trusted_escrows)
         validation.MEMBER_PATTERN.check_names("host_for", policy.host_for)
         validation.check_range("required_officers", policy.required_officers, 2)
+        check_quotas(policy.quotas)
         # Revocation by rule names either kind, so both share one namespace.
         names = [rule.name for rule in policy.rules] + [item.name for item in policy.templates]
         validation.LABEL.check_names("names of rules and templates", names)

@@ -8,6 +8,7 @@ from consentry.ir.plan import ColumnUse
 from consentry.policy.document import WILDCARD, Policy, Rule, Template, matches_member
 from consentry.policy.expressions import STRING_LITERAL_PATTERN
 from consentry.policy.guards import is_aggregate_only, is_join_column
+from consentry.policy.quotas import describe_increases
 from consentry.wire.contract import Conditions
 
 Entry = Rule | Template
@@ -33,6 +34,7 @@ def list_loosenings(old: Policy, new: Policy) -> list[str]:
         changes.append(f"required_officers falls to {new.required_officers}")
     if new.allow_group_size_waiver > old.allow_group_size_waiver:
         changes.append("allow_group_size_waiver becomes true")
+    changes += describe_increases(old.quotas, new.quotas)
     for table in dict.fromkeys([*old.tables, *new.tables]):
         changes += _compare_table(old, new, table)
     changes += [

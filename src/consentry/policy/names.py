@@ -84,6 +84,7 @@ def _has_missing_table(column: str, policy: Policy, tables: Collection[str]) -> 
 def _iter_names(policy: Policy) -> Iterator[tuple[str, NameKind]]:
     for member in (*policy.trusted_escrows, *policy.host_for):
         yield member, "member"
+    yield from ((quota.requester, "member") for quota in policy.quotas)
     for table, limits in policy.tables.items():
         yield table, "table"
         for column in (*(limits.columns or ()), limits.subject):

@@ -59,6 +59,7 @@ _CONGESTED_DELEGATION_SECONDS = 8.0
 _RESUMED_AGE_SECONDS = 60.0  # After a takeover or a restart, an older run is part of a backlog.
 _EVIDENCE_SECONDS = 1.0  # A waiting fetch needs a few iterations of a busy event loop.
 _MESSAGE_LENGTH_MAX = 2000
+_DECLINING_REASONS = (RefusalReason.NO_TRUSTED_ESCROW, RefusalReason.QUOTA_EXCEEDED)  # Of an escrow
 
 _logger = logging.getLogger(__name__)
 
@@ -418,7 +419,7 @@ class Driver:
             try:
                 reply = await transport.call(node, request, EXECUTION_TIMEOUT_SECONDS)
             except RefusedError as error:
-                if error.reason is not RefusalReason.NO_TRUSTED_ESCROW:
+                if error.reason not in _DECLINING_REASONS:
                     raise
                 self._declined_escrows[escrow] = error
                 raise UnavailableError(str(error)) from None

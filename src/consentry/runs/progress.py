@@ -9,7 +9,15 @@ from consentry.runtime.environment import Environment
 from consentry.runtime.timings import Stopwatch
 from consentry.wire.views import RunEvent, RunState, Timings, WaitReason
 
-_STALLS: tuple[WaitReason, ...] = ("outage", "overload", "disk", "retry", "roster", "version")
+_STALLS: tuple[WaitReason, ...] = (
+    "outage",
+    "overload",
+    "disk",
+    "retry",
+    "roster",
+    "version",
+    "quota",
+)
 
 
 @dataclass(slots=True)

@@ -19,6 +19,7 @@ id, if any, as their subject.
 | `origin/<origin id>`                     | Contract id                                  |
 | `frame/<frame id>`                       | `StoredFrame`                                |
 | `slot/<contract>/<n>`                    | `SlotRecord`                                 |
+| `quota/<requester>/<run>`                | Empty: the run is admitted under a quota     |
 | `window/<contract>/<end>`                | `SlotRecord` of that window's one run        |
 | `schedule/<contract>`                    | First `RunRecord`; open while it fires       |
 | `permit/<attempt>/<variant>` *           | `PermitRecord`                               |
@@ -159,11 +160,21 @@ class ScopeRecord(Struct, frozen=True):
     repetition_count: int = 0  # The revocations of the scope that directly precede this one
 
 
+class ReviewSummary(Struct, frozen=True):
+    """What the inbox filters and groups by."""
+
+    requester: str  # "<member>/<user>"
+    purpose: str
+    template_hash: str
+    title: str
+
+
 class ReviewRecord(Struct, frozen=True):
     message: str
     expires_at: float
     # When the contract became pending. Empty in the records of releases up to 0.5.0
     scopes: tuple[ScopeGeneration, ...] = ()
+    summary: ReviewSummary | None = None
 
 
 class EndorsementRecord(Struct, frozen=True):

@@ -19,6 +19,7 @@ ContractState = Literal[
     "pending", "approved", "rejected", "revoked", "expired", "hosted", "withdrawn", "suspended"
 ]
 ScheduleState = Literal["active", "stopped", "refused", "finished"]
+PendingField = Literal["requester", "user", "purpose", "template"]
 DecisionAction = Literal["approve", "review", "reject"]
 # In the order in which a run passes them. `dispatch` is the time between the driver and the escrow,
 # including the attempts that gave no result.
@@ -42,6 +43,7 @@ WaitReason = Literal[
     "review",
     "window",
     "complete_through",
+    "quota",
     "outage",
     "overload",
     "disk",
@@ -59,6 +61,7 @@ _WAIT_DESCRIPTIONS: dict[WaitReason, str] = {
     "review": "an officer's review",
     "window": "the window has not ended",
     "complete_through": "a table is not complete through the end of the window",
+    "quota": "the requester is at its quota",
     "outage": "not answering",
     "overload": "overloaded",
     "disk": "too little free disk space",
@@ -246,6 +249,16 @@ class ContractInfo(Struct, frozen=True, kw_only=True):
     revoked_by: str | None = None  # An officer, or "policy". `decided_by` had approved it
     # What the local member has waived, or while the contract is pending, would have to waive
     group_size_waiver: GroupSizeWaiver | None = None
+
+
+class PendingGroup(Struct, frozen=True):
+    """The pending contracts that have the same `values`."""
+
+    values: dict[PendingField, str]
+    count: int
+    received_at: float  # Of the oldest, as are the next two
+    contract_id: str
+    title: str
 
 
 class RevocationPreview(Struct, frozen=True):

@@ -32,9 +32,10 @@ from consentry.consent.messages import (
 )
 from consentry.consent.outbox import create_notifications
 from consentry.consent.permits.issuer import Permits, PermitWrite
+from consentry.consent.quotas import Quotas
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
-from consentry.consent.scopes import get_review_prefix
+from consentry.consent.scopes import get_review_prefix, summarize_review
 from consentry.ledger.interface import Record
 from consentry.model.encoding import decode
 from consentry.model.errors import (
@@ -89,12 +90,18 @@ def _create_approval(
 
 class Approvals:
     def __init__(
-        self, resources: Resources, contracts: Contracts, decisions: Decisions, permits: Permits
+        self,
+        resources: Resources,
+        contracts: Contracts,
+        decisions: Decisions,
+        permits: Permits,
+        quotas: Quotas,
     ) -> None:
         self._resources = resources
         self._contracts = contracts
         self._decisions = decisions
         self._permits = permits
+        self._quotas = quotas
         self._stale_pins = StalePins(resources, contracts)
         self._children = Children(resources, contracts, decisions)
         self._member_slots: defaultdict[str, asyncio.Semaphore] = defaultdict(
@@ -206,6 +213,8 @@ class Approvals:
             if isinstance(derived, str):
                 return derived
             assessment = derived
+        if (reason := await self._apply_quota(entry, request.run_id, assessment)) is not None:
+            return reason
         if decision is not None:
             check_approved(member, decision)
             stored = await resources.ledger.read(get_guard_keys(decision))
@@ -244,6 +253,22 @@ class Approvals:
         }:
             self._stale_pins.record_pin(entry, slot, pin.snapshots, listed_at)
         return _create_approval(entry, slot, pin, decision)
+
+    async def _apply_quota(
+        self, entry: SignedContract, run_id: str, assessment: Assessment
+    ) -> WaitReason | None:
+        """A run that the member refuses anyway gets that reason, and is not counted."""
+        if not assessment.policy.quotas or assessment.revoked_scope is not None:
+            return None
+        is_approved = (assessment.decision or assessment.proposal).is_approved
+        if not (
+            is_approved or (assessment.evaluation.action == "review" and not assessment.decision)
+        ):
+            return None
+        reason = await self._quotas.admit_run(entry, run_id)
+        if reason is None and is_approved and not entry.contract.is_parent:
+            return self._quotas.delay_run(entry, run_id)
+        return reason
 
     async def _handle_preview(self, peer: Peer, request: PreviewDecision) -> DecisionPreview:
         member = self._resources.member
@@ -301,7 +326,10 @@ class Approvals:
         key = get_review_prefix(entry.contract_id) + run_id
         if resources.ledger.get_local(key) is None:
             review = ReviewRecord(
-                assessment.evaluation.message, entry.contract.expires_at, assessment.proposal.scopes
+                assessment.evaluation.message,
+                entry.contract.expires_at,
+                assessment.proposal.scopes,
+                summarize_review(entry.contract),
             )
             records = [
                 self._contracts.create_record(entry),

@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
-from itertools import islice
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -18,7 +17,8 @@ from consentry.consent.approval.endorsements import (
     list_endorsers,
     read_escrow_generations,
 )
-from consentry.consent.approval.validity import Validity, find_local_decision
+from consentry.consent.approval.inbox import Inbox, PendingFilter
+from consentry.consent.approval.validity import Validity
 from consentry.consent.contracts import Contracts, SignedContract, get_contract_key
 from consentry.consent.notifications import notify_requester
 from consentry.consent.refusals import check_expiry, create_unsafe_form_error
@@ -65,10 +65,11 @@ from consentry.wire.records import (
     ScopeGeneration,
     get_void_endorsement_key,
 )
-from consentry.wire.views import ContractInfo
+from consentry.wire.views import ContractInfo, PendingField, PendingGroup
 
 _SWEEP_INTERVAL_SECONDS = 600.0
 _ARRIVAL_DELAYS_SECONDS = (0.05, 0.1, 0.25, 0.5, 1.0, 1.0)
+_ALL_PENDING = PendingFilter()
 
 Cursor = tuple[float, str]
 
@@ -111,36 +112,45 @@ class Reviews:
         self._resources = resources
         self._contracts = contracts
         self._decisions = decisions
+        self._inbox = Inbox(resources, contracts)
         self._states = ContractStates(resources, decisions, validity)
 
     def start(self) -> None:
         self._resources.tasks.start_periodic(_SWEEP_INTERVAL_SECONDS, self._close_expired_reviews)
 
     async def list_pending(
-        self, user: User, cursor: Cursor | None = None, limit: int = 100
+        self,
+        user: User,
+        cursor: Cursor | None = None,
+        limit: int = 100,
+        selection: PendingFilter = _ALL_PENDING,
     ) -> list[ContractInfo]:
         """Return the contracts that wait for an officer, oldest first."""
         user.require_role("officer", "auditor")
-        ledger = self._resources.ledger
-        times: dict[str, float] = {}
-        for record in await ledger.list_open(REVIEW_GROUP):
-            contract_id = record.key.split("/")[1]
-            times[contract_id] = min(record.time, times.get(contract_id, record.time))
-        positions = sorted((time, contract_id) for contract_id, time in times.items())
-        positions = [position for position in positions if cursor is None or position > cursor]
         pending: list[ContractInfo] = []
+        page: dict[str, float] = {}
+
+        async def describe_page() -> None:
+            infos = await gather_or_cancel(map(self._describe, page))
+            selected = (info for info in infos if info.state == "pending")
+            pending.extend(replace(info, received_at=page[info.contract_id]) for info in selected)
+            page.clear()
+
         # Lazily, since a resuming backlog is decided faster than its contracts are described.
-        undecided = (item for item in positions if find_local_decision(ledger, item[1]) is None)
-        while page := list(islice(undecided, limit)):
-            infos = await gather_or_cancel(self._describe(contract_id) for _, contract_id in page)
-            pending += [
-                replace(info, received_at=time)
-                for (time, _), info in zip(page, infos, strict=True)
-                if info.state == "pending"
-            ]
-            if len(pending) >= limit:
-                break
+        async for time, contract_id, _ in self._inbox.select_pending(selection, cursor):
+            page[contract_id] = time
+            if len(page) == limit:
+                await describe_page()
+                if len(pending) >= limit:
+                    break
+        await describe_page()
         return pending[:limit]
+
+    async def group_pending(
+        self, user: User, selection: PendingFilter, fields: tuple[PendingField, ...]
+    ) -> list[PendingGroup]:
+        user.require_role("officer", "auditor")
+        return await self._inbox.group_pending(selection, fields)
 
     async def list_contracts(
         self, user: User, cursor: Cursor | None = None, limit: int = 100

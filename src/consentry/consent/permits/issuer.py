@@ -11,6 +11,7 @@ from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.messages import PermitGrant, RequestPermit, ReturnPermits
 from consentry.consent.permits.open_permits import PERMIT_GROUP, OpenPermitIndex, get_permit_key
 from consentry.consent.permits.step_keys import create_key_shares
+from consentry.consent.quotas import Quotas
 from consentry.consent.resources import Resources
 from consentry.ir.plan import Plan
 from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record
@@ -58,12 +59,14 @@ class Permits:
         policies: Policies,
         decisions: Decisions,
         index: OpenPermitIndex,
+        quotas: Quotas,
     ) -> None:
         self._resources = resources
         self._contracts = contracts
         self._policies = policies
         self._decisions = decisions
         self._index = index
+        self._quotas = quotas
 
     def start(self) -> None:
         self._resources.transport.register(RequestPermit, self.grant_permit)
@@ -180,6 +183,8 @@ class Permits:
 
     def _start_append(self, entry: SignedContract, guarded: GuardedPermit) -> PermitWrite:
         resources, attempt = self._resources, guarded.record.attempt
+        if attempt.kind == "execution":
+            self._quotas.check_running_count(entry.contract.requester, attempt.run_id)
         key = get_permit_key(attempt.attempt_id, guarded.variant)
         record = resources.create_record(
             key, guarded.record, group=PERMIT_GROUP, topic=AUDIT_TOPIC, subject=entry.public_id

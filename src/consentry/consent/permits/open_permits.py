@@ -10,6 +10,7 @@ from consentry.model.encoding import decode
 from consentry.model.identity import NodeId
 from consentry.wire.consent import Attempt
 from consentry.wire.records import PermitRecord
+from consentry.wire.runs import get_requester
 
 PERMIT_GROUP = "permit"
 _PERMIT_PREFIX = "permit/"
@@ -79,6 +80,15 @@ class OpenPermitIndex:
             return 0
         prefix = get_permit_key(attempt.attempt_id, "")
         return sum(not key.startswith(prefix) for key in keys)
+
+    def list_running_ids(self, requester: str) -> set[str]:
+        """Return the runs of `requester` that have an open execution permit."""
+        attempts = (entry.permit.attempt for entry in self._entries.values())
+        return {
+            item.run_id
+            for item in attempts
+            if item.kind == "execution" and get_requester(item.run_id) == requester
+        }
 
     def list_unattended(self, is_due: Callable[[str, float], bool]) -> list[OpenPermit]:
         """Return the permits that no task attends, if `is_due(key, age_seconds)`."""

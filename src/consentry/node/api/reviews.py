@@ -1,22 +1,69 @@
 """Routes for officers: list, approve and reject contracts."""
 
+from typing import Any, get_args
+
+from consentry.consent.approval.inbox import PendingFilter
 from consentry.contracts.validation import check_conditions
+from consentry.model.conversion import suggest_name
+from consentry.model.errors import InvalidRequestError
 from consentry.node.api.contract_ids import resolve_contract_id
 from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
 from consentry.wire.api import ApproveRequest, Page, RejectRequest
-from consentry.wire.views import ContractInfo
+from consentry.wire.views import ContractInfo, PendingField, PendingGroup
 
 router = Router()
 
 
 @router.route("GET", "/v1/pending")
 async def list_pending(
-    call: Call, cursor: str | None = None, limit: Limit = 100
+    call: Call,
+    requester: str | None = None,
+    purpose: str | None = None,
+    template_hash: str | None = None,
+    cursor: str | None = None,
+    limit: Limit = 100,
 ) -> Page[ContractInfo]:
-    """List the contracts that wait for a decision of this member's officers."""
+    """List the contracts that wait for a decision of this member's officers.
+
+    `requester` is a member or `<member>/<user>`, and `template_hash` may be the start of a hash.
+    """
+    selection = _create_filter(call, requester, purpose, template_hash)
     reviews = call.context.services.reviews
-    contracts = await reviews.list_pending(call.user, parse_cursor(cursor), limit)
+    contracts = await reviews.list_pending(call.user, parse_cursor(cursor), limit, selection)
     return create_page(contracts, limit, _get_position)
+
+
+@router.route("GET", "/v1/pending-groups")
+async def group_pending(
+    call: Call,
+    group_by: str = "template",
+    requester: str | None = None,
+    purpose: str | None = None,
+    template_hash: str | None = None,
+    limit: Limit = 100,
+) -> list[PendingGroup]:
+    """Count the pending contracts, the largest group first.
+
+    `group_by` is a comma-separated list of requester, user, purpose and template.
+    """
+    fields: Any = tuple(dict.fromkeys(name.strip() for name in group_by.split(",")))
+    if unknown := [name for name in fields if name not in get_args(PendingField)]:
+        hint = suggest_name(unknown[0], get_args(PendingField))
+        raise InvalidRequestError(f"group_by: unknown field {unknown[0][:80]!r}; {hint}")
+    selection = _create_filter(call, requester, purpose, template_hash)
+    return (await call.context.services.reviews.group_pending(call.user, selection, fields))[:limit]
+
+
+def _create_filter(
+    call: Call, requester: str | None, purpose: str | None, template_hash: str | None
+) -> PendingFilter:
+    """A misspelled member would look like an empty inbox."""
+    roster = call.context.environment.roster
+    member = (requester or "").partition("/")[0]
+    if requester and member not in roster and member not in roster.former_members:
+        hint = suggest_name(member, [item.name for item in roster])
+        raise InvalidRequestError(f"requester={member[:80]!r} is not in the roster; {hint}")
+    return PendingFilter(requester or None, purpose, template_hash)
 
 
 @router.route("GET", "/v1/contracts")

@@ -1,0 +1,92 @@
+"""Filters and groups the open reviews. It reads no contract, so it is fast with thousands."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import AsyncIterator
+from functools import cache
+
+from msgspec import Struct
+
+from consentry.consent.approval.approvals import REVIEW_GROUP
+from consentry.consent.approval.decisions import get_decision_prefix
+from consentry.consent.contracts import Contracts
+from consentry.consent.resources import Resources
+from consentry.consent.scopes import summarize_review
+from consentry.ledger.interface import Record
+from consentry.model.encoding import decode
+from consentry.wire.records import ReviewRecord, ReviewSummary, ScopeGeneration, get_sequence_key
+from consentry.wire.views import PendingField, PendingGroup
+
+_REVIEWS_PER_STEP = 500  # Between two yields to the event loop
+
+
+class PendingFilter(Struct, frozen=True):
+    requester: str | None = None  # A member, or `<member>/<user>`
+    purpose: str | None = None
+    template_hash: str | None = None  # Or its start
+
+    def matches_summary(self, summary: ReviewSummary) -> bool:
+        return (
+            self.requester in (None, summary.requester, summary.requester.partition("/")[0])
+            and (self.purpose or summary.purpose).lower() == summary.purpose.lower()
+            and summary.template_hash.startswith((self.template_hash or "").lower())
+        )
+
+
+class Inbox:
+    def __init__(self, resources: Resources, contracts: Contracts) -> None:
+        self._resources = resources
+        self._contracts = contracts
+
+    async def select_pending(
+        self, selection: PendingFilter, cursor: tuple[float, str] | None = None
+    ) -> AsyncIterator[tuple[float, str, ReviewSummary]]:
+        """Yield the time, id and summary of each contract that is pending by the local replica."""
+        ledger, now = self._resources.ledger, self._resources.environment.get_time()
+        records: dict[str, Record] = {}
+        for record in await ledger.list_open(REVIEW_GROUP):
+            contract_id = record.key.split("/")[1]
+            if record.time <= records.setdefault(contract_id, record).time:
+                records[contract_id] = record
+        positions = sorted((record.time, contract_id) for contract_id, record in records.items())
+
+        @cache
+        def is_revoked(scope: ScopeGeneration) -> bool:
+            return ledger.get_local(scope.revocation_key) is not None
+
+        for index, (time, contract_id) in enumerate(positions):
+            if index % _REVIEWS_PER_STEP == 0:
+                await asyncio.sleep(0)
+            if cursor is not None and (time, contract_id) <= cursor:
+                continue
+            review = decode(records[contract_id].value, ReviewRecord)
+            summary = review.summary or summarize_review(
+                (await self._contracts.get_contract(contract_id)).contract
+            )
+            if (
+                selection.matches_summary(summary)
+                and now < review.expires_at
+                and not any(map(is_revoked, review.scopes))
+                and not ledger.get_local(get_sequence_key(get_decision_prefix(contract_id), 0))
+            ):
+                yield time, contract_id, summary
+
+    async def group_pending(
+        self, selection: PendingFilter, fields: tuple[PendingField, ...]
+    ) -> list[PendingGroup]:
+        """Return the largest group first, each with its oldest contract."""
+        groups: defaultdict[tuple[str, ...], list[tuple[float, str, str]]] = defaultdict(list)
+        async for time, contract_id, summary in self.select_pending(selection):
+            values = {
+                "requester": summary.requester.partition("/")[0],
+                "user": summary.requester,
+                "purpose": summary.purpose,
+                "template": summary.template_hash,
+            }
+            groups[tuple(map(values.__getitem__, fields))].append(
+                (time, contract_id, summary.title)
+            )
+        return [
+            PendingGroup(dict(zip(fields, values, strict=True)), len(items), *items[0])
+            for values, items in sorted(groups.items(), key=lambda item: -len(item[1]))
+        ]
