@@ -10,7 +10,7 @@ from tests.support.console import submit_contract
 POLICY = {
     "trusted_escrows": ["*"],
     "host_for": ["*"],
-    "rules": [{"name": "all", "when": "true", "action": "approve"}],
+    "rules": [{"name": "all", "when": "true", "action": "approve", "allow_standing": True}],
 }
 REVIEW_RULE = {"name": "review", "when": 'contract.purpose == "case_review"', "action": "review"}
 

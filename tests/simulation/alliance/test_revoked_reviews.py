@@ -73,7 +73,7 @@ def test_reinstatement_revives_no_pending_contract(scope, delay_seconds):
 
 
 def test_review_of_an_older_release_stays_revoked():
-    def create_old_review(message, expires_at, _):
+    def create_old_review(message, expires_at, *_):
         return ReviewRecord(message, expires_at)
 
     with mock.patch("consentry.consent.approval.approvals.ReviewRecord", create_old_review):

@@ -7,6 +7,9 @@ const TIME_UNITS = [
   ["minute", 60],
 ];
 const WAIT_DESCRIPTIONS = {
+  window: "the window has not ended",
+  complete_through: "a table is not complete through the end of the window",
+  quota: "the requester is at its quota",
   outage: "not answering",
   overload: "overloaded",
   disk: "too little free disk space",
@@ -60,6 +63,13 @@ export function formatNames(names, countMax = 3) {
 
 export function formatTitle(title) {
   return title || "Untitled contract";
+}
+
+/** Return the window of a scheduled run, or null. */
+export function formatWindow({ child_contract_id, parameters }) {
+  const times = [parameters.window_start?.timestamp, parameters.window_end?.timestamp];
+  if (!child_contract_id || !times.every(Boolean)) return null;
+  return `Window ${times.join(" to ").replaceAll("T", " ")} UTC`;
 }
 
 export function formatWait(member, reason) {

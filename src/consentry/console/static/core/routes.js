@@ -23,6 +23,7 @@ export const ROUTES = [
     roles: ["analyst", ...REVIEWERS],
     itemModule: "run",
   },
+  { section: "Analysis", path: "schedules", label: "Schedules", roles: ["analyst", ...REVIEWERS] },
   {
     section: "Analysis",
     path: "catalog",

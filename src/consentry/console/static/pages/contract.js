@@ -1,6 +1,7 @@
 import { createCodeBlock } from "../components/code.js";
 import { createDecisionCard } from "../components/decision.js";
 import { createFlowDiagram } from "../components/flow-diagram.js";
+import { createField, openFormDialog } from "../components/forms.js";
 import { createNotice } from "../components/notices.js";
 import { createOwnFlows } from "../components/own-flows.js";
 import {
@@ -13,10 +14,11 @@ import {
 } from "../components/widgets.js";
 import { tags } from "../core/dom.js";
 import { formatTime, formatTitle } from "../core/format.js";
-import { encodePath } from "../core/http.js";
+import { createRandomId, encodePath } from "../core/http.js";
+import { openRoute } from "../core/router.js";
 import { callApi, hasRole, session } from "../core/session.js";
 
-const { code, div, h3 } = tags;
+const { button, code, div, h3, input } = tags;
 
 const RESULT_QUERY = "sql";
 
@@ -55,6 +57,29 @@ function createDetailsCard(info) {
   );
 }
 
+/** The values stay YAML text, because JavaScript would change the numbers in them. */
+function createStartButton({ contract_id, contract }) {
+  const names = Object.keys(contract.standing?.run_parameters ?? {});
+  if (!names.length || contract.requester !== session.member || !hasRole("analyst")) return null;
+  function openStartDialog() {
+    const query = { idempotency_key: createRandomId() };
+    openFormDialog({
+      title: "Start a run",
+      content: names.map((name) =>
+        createField(name, input({ name }), "A YAML value. Leave it empty for the default."),
+      ),
+      submitLabel: "Start the run",
+      submit: async (values) => {
+        const chosen = Object.entries(values).filter(([, text]) => text.trim());
+        const body = ["parameters:", ...chosen.map(([name, text]) => `  ${name}: ${text}`)].join("\n");
+        const run = await callApi("POST", encodePath`contracts/${contract_id}/runs`, { query, body });
+        openRoute(encodePath`#/runs/${run.run_id}`);
+      },
+    });
+  }
+  return button({ onclick: openStartDialog }, "Start a run…");
+}
+
 export async function renderPage({ id, signal }) {
   const [info, ownTables, policyInfo] = await Promise.all([
     callApi("GET", encodePath`contracts/${id}`, { signal }),
@@ -66,7 +91,8 @@ export async function renderPage({ id, signal }) {
     ? []
     : contract.plan.queries.find((query) => query.name === RESULT_QUERY).columns;
   return [
-    createPageHeader(formatTitle(info.title), `Proposed by ${info.requester} for ${info.purpose}`),
+    createPageHeader(formatTitle(info.title), `Proposed by ${info.requester} for ${info.purpose}`,
+      createStartButton(info)),
     div(
       { class: "with-sidebar" },
       div(

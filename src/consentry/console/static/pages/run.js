@@ -11,7 +11,7 @@ import {
   getRunState,
 } from "../components/widgets.js";
 import { setChildren, tags } from "../core/dom.js";
-import { formatTitle } from "../core/format.js";
+import { formatTitle, formatWindow } from "../core/format.js";
 import { encodePath, sendRequest, watchNode } from "../core/http.js";
 import { createLiveView } from "../core/polling.js";
 import { openRoute, reloadRoute } from "../core/router.js";
@@ -61,6 +61,8 @@ async function confirmCopy(contractId) {
 }
 
 function renderRun(run, signal) {
+  const windowText = formatWindow(run);
+  const copiedId = run.child_contract_id ?? run.contract_id;
   const canCancel =
     !isFinished(run) && (run.requester === getQualifiedName() || hasRole("officer"));
   // Replaces the rows on the screen too.
@@ -76,11 +78,11 @@ function renderRun(run, signal) {
     { class: "stack" },
     createPageHeader(
       formatTitle(run.title),
-      [createBadge(getRunState(run)), ` Run ${run.run_id} by ${run.requester}`],
+      [createBadge(getRunState(run)), ` Run ${run.run_id} by ${run.requester}`, windowText && `. ${windowText}`],
       // A member that only receives the result has no copy of the contract.
       run.requester.startsWith(`${session.member}/`) && [
         a({ class: "button", href: encodePath`#/contracts/${run.contract_id}` }, "View contract"),
-        hasRole("analyst") && createActionButton("Run again…", () => confirmCopy(run.contract_id)),
+        hasRole("analyst") && createActionButton("Run again…", () => confirmCopy(copiedId)),
       ],
       canCancel &&
         button(

@@ -10,7 +10,7 @@ import {
   getRunState,
 } from "../components/widgets.js";
 import { tags } from "../core/dom.js";
-import { formatLabel, formatNames, formatTitle, formatWait } from "../core/format.js";
+import { formatLabel, formatNames, formatTitle, formatWait, formatWindow } from "../core/format.js";
 import { encodePath, encodeQuery } from "../core/http.js";
 import { openRoute } from "../core/router.js";
 import { hasRole, session } from "../core/session.js";
@@ -32,7 +32,7 @@ const COLUMNS = [
     "Run",
     (run) => [
       a({ href: encodePath`#/runs/${run.run_id}` }, formatTitle(run.title)),
-      createSubtext(run.run_id),
+      createSubtext(formatWindow(run) ?? run.run_id),
     ],
     "wide",
   ],
