@@ -167,7 +167,12 @@ def add_audit_listener(
 
 
 def publish_missing_records(ledger: Ledger, records: list[Record]) -> None:
-    missing = [record for record in records if ledger.get_local(record.key) is None]
+    missing = []
+    for record in records:
+        # An unreadable archive file holds the key. A node must start in order to repair that file.
+        with suppress(UnavailableError):
+            if ledger.get_local(record.key) is None:
+                missing.append(record)
     if missing:
         with suppress(UnavailableError):  # The node is recovering, or cannot write.
             ledger.publish(missing)

@@ -10,6 +10,7 @@ from consentry.consent.resources import Resources
 from consentry.escrow.waits import get_wait_reason
 from consentry.model.errors import (
     ConsentryError,
+    NotFoundError,
     PermissionDeniedError,
     RefusalReason,
     RefusedError,
@@ -103,11 +104,8 @@ class ApprovalCollector:
         while True:
             changed, asked_at = self._changed, asyncio.get_running_loop().time()
             try:
-                check_members(resources.member, resources.environment.roster, [approver])
                 async with self._progress.queue_entry.limit_request(approver):
-                    reply = await self._router.call_approver(
-                        approver, request, _APPROVAL_TIMEOUT_SECONDS
-                    )
+                    reply = await self._call_approver(approver, request)
                 self._progress.unreachable_members.pop(approver, None)
                 self.accept_reply(approver, reply, slot)
                 if reply.approval is not None:
@@ -136,6 +134,16 @@ class ApprovalCollector:
             await self._poller.wait_for_turn(
                 self._run, (approver,), changed, delay_seconds, asked_at=asked_at, is_retry=is_retry
             )
+
+    async def _call_approver(self, approver: str, request: RequestApproval) -> ApprovalReply:
+        """A removal from the roster during the call is an outage, and no refusal."""
+        resources = self._resources
+        check_members(resources.member, resources.environment.roster, [approver])
+        try:
+            return await self._router.call_approver(approver, request, _APPROVAL_TIMEOUT_SECONDS)
+        except NotFoundError:
+            check_members(resources.member, resources.environment.roster, [approver])
+            raise
 
     def _show_wait(self, approver: str, reason: WaitReason) -> None:
         if approver in self._progress.waiting_for:

@@ -186,8 +186,10 @@ class Schedules:
         async def follow_schedule() -> None:
             contract_id = record.key.removeprefix(get_schedule_key(""))
             backoff = Backoff(self._resources.environment.random, 0.2, _STANDBY_SECONDS)
-            while self._resources.ledger.get_local(CLOSED_PREFIX + record.key) is None:
+            while True:
                 try:
+                    if self._resources.ledger.get_local(CLOSED_PREFIX + record.key) is not None:
+                        break
                     if contract_id not in self._schedules:
                         self._schedules[contract_id] = await self._load_schedule(record)
                     await self._advance_schedule(self._schedules[contract_id])

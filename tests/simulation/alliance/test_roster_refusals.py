@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 
 from consentry.model.errors import RefusedError, UnavailableError
+from consentry.wire.parameter_limits import ParameterLimits
 from tests.simulation.alliance.test_coverage import get_machine, open_fetch, remove_members
 from tests.simulation.alliance.test_roster_changes import OWNER, add_member
 from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
@@ -57,3 +58,26 @@ def test_fetch_of_a_revoked_result_is_refused_after_the_removal_of_its_owner(mem
 
     outcome = run_simulation(run_scenario())
     assert isinstance(outcome, RefusedError), outcome
+
+
+def test_removal_of_an_approver_during_its_request_refuses_no_run():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            gateway = get_machine(workload, REQUESTER)
+            router = gateway.services.gateway._coordinator._router
+            call_approver, removals = router.call_approver, []
+
+            async def call_after_removal(member, *arguments):
+                if member == OWNER and not removals:
+                    removals.append(workload.start(remove_members(gateway, OWNER)))
+                    await removals[0]
+                return await call_approver(member, *arguments)
+
+            router.call_approver = call_after_removal
+            draft = workload.create_draft(run_parameters={"number": ParameterLimits(0, 9)})
+            analysis = workload.start(workload.run_analysis(draft))
+            await asyncio.sleep(5)
+            await add_member(gateway, OWNER)
+            return len(removals), (await analysis).status.state
+
+    assert run_simulation(run_scenario()) == (1, "ready")
