@@ -58,9 +58,10 @@ def _convert_key_match(match: KeyMatch) -> KeyCondition | None:
     key = match.key
     if match.can_fail or not key.is_column or not _is_comparable(key.type, match.key_type):
         return None
+    test = KeyTest(Column(key.columns[0], key.type), None)
     if match.start is not None and match.is_first_hop:
-        return None
-    return KeyTest(Column(key.columns[0], key.type), None)
+        return _combine_conditions("OR", [test, _convert_predicate(match.start_predicate)])
+    return test
 
 
 def _combine_conditions(

@@ -84,6 +84,7 @@ class KeyMatch(Struct, frozen=True, omit_defaults=True):
     # Of a trace: the rows that matter whatever their key. Only the first hop has them.
     start: ScanExpression | None = None
     is_first_hop: bool = False
+    start_predicate: Predicate | None = None  # True for the same rows as `start`
 
 
 class Output(Struct, frozen=True, omit_defaults=True):

@@ -82,7 +82,7 @@ def create_term(scan: Scan, condition: Expression) -> Term:
     return Term(
         replace(expression, sql=hide_from_bounds(condition, expression.sql)),
         format_at_owner(scan, condition, is_readable=True),
-        _create_predicate(scan, condition, _CONNECTIVE_DEPTH_MAX),
+        create_predicate(scan, condition),
         has_partial_operation(condition),
     )
 
@@ -93,9 +93,13 @@ def create_inferred_term(scan: Scan, condition: Expression) -> Term:
     return Term(
         create_owner_expression(scan, written),
         format_at_owner(scan, written, is_readable=True),
-        _create_predicate(scan, expand_failed_bounds(condition), _CONNECTIVE_DEPTH_MAX),
+        create_predicate(scan, expand_failed_bounds(condition)),
         is_inferred=True,
     )
+
+
+def create_predicate(scan: Scan, condition: Expression) -> Predicate | None:
+    return _create_predicate(scan, condition, _CONNECTIVE_DEPTH_MAX)
 
 
 def hide_from_bounds(condition: Expression, sql: str) -> str:

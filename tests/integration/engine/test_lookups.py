@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from consentry.contracts.table_rules import PART_FORMAT_SQL, ROW_GROUP_SIZE
 from consentry.ir.columns import Column
 from consentry.ir.lookups import list_key_tests
+from consentry.ir.plan import PlanRequest, TableSchema
 from consentry.ir.scans import KeyMatch, ScanExpression
 from consentry.model.errors import InvalidRequestError, RefusedError
 from consentry.model.part_files import CorruptPartError, get_index_path
@@ -23,8 +24,9 @@ from consentry.owner.scan.estimates import estimate_scan
 from consentry.owner.scan.evaluation import count_rows, get_parameter_values
 from consentry.owner.scan.lookups import probe_indexes
 from consentry.owner.scan.tasks import list_scan_tasks
+from consentry.planner.api import create_plan
 from consentry.workers import database, key_index, page_maps
-from consentry.workers.interface import JoinKeys
+from consentry.workers.interface import JoinKeys, Scan
 from tests.support.engine import create_part_files, describe_part, plan_scan, read_scan
 from tests.support.thresholds import override_thresholds
 
@@ -361,6 +363,31 @@ def test_parts_past_a_limit_are_excluded_only_if_they_have_no_leading_row(tmp_pa
         assert reference.execute(sql.format("id IN ?"), [ids]).fetchall() == expected, sql
         pruned_count += sum(map(bool, estimate_scan(scan, "bank_01").row_counts)) <= 4
     assert pruned_count >= 10
+
+
+@pytest.mark.parametrize(
+    ("start", "is_first_hop", "keys", "expected_payers", "is_probed"),
+    [
+        ("payer = 5", True, [], [5], True),
+        ("payer = 5", False, ["5", "999995"], [999995], True),
+        ("payer::VARCHAR = '5'", True, ["7"], [5, 7], False),
+    ],
+)
+def test_each_hop_of_a_trace_is_a_lookup(
+    paths, start, is_first_hop, keys, expected_payers, is_probed
+):
+    sql = f"""WITH RECURSIVE hops AS (SELECT payee FROM alliance.t WHERE {start}
+        UNION SELECT t.payee FROM hops JOIN alliance.t ON t.payer = hops.payee) FROM hops"""
+    columns = describe_part(str(paths[0]))
+    tables, key_names = (TableSchema(None, "t", columns),), ("t.payee",)
+    plan = create_plan(PlanRequest((("sql", sql),), tables, shared_join_keys=key_names))
+    [flow] = plan.key_flows
+    key_match = replace(flow.key_match, is_first_hop=is_first_hop)
+    spec = replace(plan.get_fragment(flow.target_fragment).spec, key_match=key_match)
+    join_keys = JoinKeys(msgspec.json.encode(keys), len(keys))
+    scan = Scan(spec, (), columns, create_part_files(*paths), join_keys=join_keys)
+    assert estimate_scan(scan, "bank_01").is_lookup == is_probed
+    assert sorted(read_scan(scan)["payer"].to_pylist()) == expected_payers
 
 
 def test_estimate_for_the_escrow_does_not_depend_on_rows_that_the_filter_drops(paths):

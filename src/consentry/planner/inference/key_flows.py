@@ -24,6 +24,7 @@ from consentry.planner.inference.traces import Trace, iter_traces
 from consentry.planner.relation_sql import ScanFormatter, find_traits, format_relation
 from consentry.planner.scan_terms import (
     create_owner_expression,
+    create_predicate,
 )
 
 
@@ -153,7 +154,7 @@ def _iter_flows(route: KeyRoute, format_scan: ScanFormatter) -> Iterator[KeyFlow
         keys_sql = format_keys_sql(
             "frontier", f"({format_relation(trace.frontier, ['frontier'], format_scan).sql})"
         )
-        start = trace.start and create_owner_expression(target.scan, trace.start)
+        start = trace.start
     for key in route.sources:
         expression = (
             None if key.expression.kind == "column" else Column(key.text, key.expression.type)
@@ -165,7 +166,11 @@ def _iter_flows(route: KeyRoute, format_scan: ScanFormatter) -> Iterator[KeyFlow
                 target.fragment.name,
                 target.text,
                 keys_sql,
-                replace(target.create_match(key.expression.type), start=start),
+                replace(
+                    target.create_match(key.expression.type),
+                    start=start and create_owner_expression(target.scan, start),
+                    start_predicate=start and create_predicate(target.scan, start),
+                ),
                 expression,
                 trace is not None,
                 tuple(name for name in route.input_names if name != key.fragment.name),

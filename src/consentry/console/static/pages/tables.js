@@ -23,6 +23,7 @@ const COLUMNS = [
   ["Schema", createColumnList, "wide"],
   ["Rows", (table) => formatNumber(table.row_count), "number"],
   ["Size", (table) => formatBytes(table.byte_count), "number"],
+  ["Indexes", (table) => table.key_indexes.map((index) => index.column).join(", ")],
   ["Loaded", (table) => [createTime(table.loaded_at), createSubtext(`by ${table.loaded_by}`)]],
   [
     "Complete through",
