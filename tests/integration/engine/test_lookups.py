@@ -370,7 +370,7 @@ def test_parts_past_a_limit_are_excluded_only_if_they_have_no_leading_row(tmp_pa
     [
         ("payer = 5", True, [], [5], True),
         ("payer = 5", False, ["5", "999995"], [999995], True),
-        ("payer::VARCHAR = '5'", True, ["7"], [5, 7], False),
+        ("payer = 5::DOUBLE", True, ["7"], [5, 7], False),
     ],
 )
 def test_each_hop_of_a_trace_is_a_lookup(
