@@ -169,6 +169,19 @@ def list_broadcast_fragments(stage_plan):
             1,
             id="set_operation",
         ),
+        pytest.param(
+            "SELECT dst, rank() OVER (PARTITION BY dst ORDER BY sum(amount), kind) "
+            "FROM alliance.payments GROUP BY dst, kind",
+            ["payments _key_0"],
+            1,
+            id="partial_aggregates",
+        ),
+        pytest.param(
+            "SELECT kind, count(DISTINCT src) FROM alliance.payments GROUP BY 1",
+            ["payments _key_0 _key_1"],
+            2,
+            id="distinct_rows",
+        ),
     ],
 )
 def test_owners_hash_by_the_keys_that_avoid_exchanges(

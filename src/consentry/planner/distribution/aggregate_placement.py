@@ -19,20 +19,29 @@ from consentry.planner.distribution.keys import select_hash_keys
 from consentry.planner.distribution.partitionings import HashKeys, is_grouped, project_partitionings
 
 
+def list_groupings(aggregate: Aggregate) -> list[tuple[Expression, ...]]:
+    """Return the keys, and then the keys with each DISTINCT argument."""
+    splits = filter(None, map(split_call, aggregate.aggregates))
+    arguments = dict.fromkeys(filter(None, (split.distinct_argument for split in splits)))
+    return [aggregate.keys, *((*aggregate.keys, argument) for argument in arguments)]
+
+
 def place_aggregate(
     exchanges: Exchanges,
     aggregate: Aggregate,
     child: Placed,
     byte_count: float,
-    *,
-    has_many_groups: bool,
+    fine_keys: tuple[Expression, ...] | None,
 ) -> Placed:
-    """`aggregate` has plain calls. `byte_count` is the estimated size of its output."""
-    keys = aggregate.keys
+    """`aggregate` has plain calls. `byte_count` is the estimated size of its output.
+
+    `fine_keys` is the first of `list_groupings` that is known to have many values.
+    """
+    keys, has_many_groups = aggregate.keys, fine_keys == aggregate.keys
     if aggregate.grouping_sets:
         child = exchanges.gather(child)
-    if has_many_groups:
-        exchanges.propose_hash(child, HashKeys(select_hash_keys(keys)))
+    if fine_keys is not None:
+        exchanges.propose_hash(child, HashKeys(select_hash_keys(fine_keys)))
     if child.is_single or is_grouped(child.partitionings, keys):
         return _aggregate_locally(aggregate, child)
     splits = [split for call in aggregate.aggregates if (split := split_call(call))]

@@ -29,7 +29,7 @@ from consentry.ir.relations import (
     list_relations,
 )
 from consentry.ir.stages import TASK_INDEX_PARAMETER
-from consentry.planner.distribution.aggregate_placement import place_aggregate
+from consentry.planner.distribution.aggregate_placement import list_groupings, place_aggregate
 from consentry.planner.distribution.estimates import (
     SMALL_RELATION_BYTES,
     RowEstimator,
@@ -63,6 +63,7 @@ from consentry.planner.inference.limits import ROW_COUNT_SUM_TEMPLATE
 
 _OWNER_HASH_COST = 0.2  # Per byte, relative to an exchange: a key may unbalance the buckets
 _NULL_BUCKET_COST = 0.05  # Per byte, for the risk that NULL keys fill one bucket
+_GROUPED_HASH_COST_FACTOR = 0.2  # Owners have already reduced the rows of a frequent key
 _SEARCH_OPERATOR_COUNT_MAX = 10_000  # Over all candidate plans
 _ROW_ID = create_generated(
     "BIGINT", f"((CAST(${TASK_INDEX_PARAMETER} AS BIGINT) << 40) + row_number() OVER ())"
@@ -74,6 +75,7 @@ class FragmentFacts:
     byte_count: int
     keys: Sequence[Expression]  # By which its owners can hash it
     subject: Expression | None
+    grouping_keys: Sequence[Expression] = ()  # If set, each scan outputs one row for their values
 
 
 @dataclass(frozen=True)
@@ -102,7 +104,7 @@ class PlacementSearch:
             for item in relations
         }
         self.shared = self._find_shared(relations)
-        self.fine_aggregates = self._find_fine_aggregates(relations, estimator)
+        self.fine_keys = self._find_fine_keys(relations, estimator)
 
     def find_placement(self) -> Placement:
         """Change the hash of one source at a time, for as long as that lowers the cost."""
@@ -131,7 +133,9 @@ class PlacementSearch:
         for source, hash_keys in choices.items():
             if isinstance(source, str):
                 cost = _OWNER_HASH_COST + _NULL_BUCKET_COST * (not hash_keys.spreads_nulls)
-                exchanges.cost += self.fragments[source].byte_count * cost
+                facts = self.fragments[source]
+                cost *= _GROUPED_HASH_COST_FACTOR if facts.grouping_keys else 1
+                exchanges.cost += facts.byte_count * cost
         placer = _Placer(self, exchanges)
         statements = [exchanges.gather(placer.place(item)).relation for item in self._root.inputs]
         return Placement(statements, exchanges)
@@ -160,12 +164,13 @@ class PlacementSearch:
                 is_cheap[relation] = True
         return shared
 
-    def _find_fine_aggregates(
+    def _find_fine_keys(
         self, relations: list[Relation], estimator: RowEstimator
-    ) -> set[Relation]:
-        """Return the aggregates that group by a subject, or by the keys of a large join.
+    ) -> dict[Relation, tuple[Expression, ...]]:
+        """Map each aggregate to the first of `list_groupings` whose keys have many values.
 
-        Such keys have many values. Any other aggregate may have a few, very large groups.
+        They do if they include a subject, or the keys of a large join or of a large grouped
+        fragment. Any other keys may have a few, very large groups.
         """
 
         def trace(relation: Relation, keys: Sequence[Expression]) -> set[tuple[str, Expression]]:
@@ -177,6 +182,9 @@ class PlacementSearch:
             return {(leaf.name, key) for leaf, (key,) in traces}
 
         fine_keys = [{(name, f.subject)} for name, f in self.fragments.items() if f.subject]
+        for leaf in filter(estimator.is_large, relations):
+            if isinstance(leaf, Stored) and (keys := self.fragments[leaf.name].grouping_keys):
+                fine_keys.append({(leaf.name, key) for key in keys})
         for join in relations:
             if isinstance(join, Join) and all(map(estimator.is_large, join.inputs)):
                 (left, right), pairs = join.inputs, list_key_pairs(join)
@@ -185,10 +193,11 @@ class PlacementSearch:
                     fine_keys.append(trace(left, [pair.left for pair in pairs]))
                     fine_keys.append(trace(right, [pair.right for pair in pairs]))
         return {
-            item
+            item: keys
             for item in relations
             if isinstance(item, Aggregate)
-            and any(map(trace(item.inputs[0], select_hash_keys(item.keys)).issuperset, fine_keys))
+            for keys in reversed(list_groupings(item))
+            if any(map(trace(item.inputs[0], select_hash_keys(keys)).issuperset, fine_keys))
         }
 
 
@@ -248,7 +257,7 @@ class _Placer:
                     relation,
                     self.place(relation.inputs[0]),
                     self._search.byte_counts[relation],
-                    has_many_groups=relation in self._search.fine_aggregates,
+                    self._search.fine_keys.get(relation),
                 )
             case Window():
                 return self._place_window(relation)

@@ -35,6 +35,7 @@ from consentry.ir.relations import (
     replace_relations,
     rewrite_relations,
 )
+from consentry.ir.scans import Distinct
 from consentry.ir.stages import (
     FragmentKeys,
     FragmentLayout,
@@ -120,12 +121,17 @@ class _Sources:
         return rewrite_relations(root, rewrite)
 
     def describe_fragment(self, fragment: Fragment, byte_count: int) -> FragmentFacts:
+        """`fragment.spec` has any reduction that its owners apply."""
         leaf, subject = self._leaves[fragment.name], self._subjects.get(fragment.name)
-        columns = zip(leaf.schema, leaf.columns, strict=True)
+        columns = {item.name: key for item, key in zip(leaf.schema, leaf.columns, strict=True)}
+        spec, keys = fragment.spec, []
+        if isinstance(spec.reduction, Distinct):
+            keys = [o for o in spec.outputs if o.column.name not in spec.reduction.minimum_columns]
         return FragmentFacts(
             byte_count,
             self._keys[fragment.name],
-            next((item for column, item in columns if column.name == subject), None),
+            columns.get(subject or ""),
+            [columns[item.column.name] for item in keys or spec.grouping_keys],
         )
 
     def format_keys(self, fragment: Fragment) -> FragmentKeys:
@@ -204,7 +210,8 @@ def _create_stage_plan(request: StageRequest) -> StagePlan:
     root = expand_operators(
         order_joins(root, estimator.estimate), estimator, dict(request.integers)
     )
-    facts = {f.name: sources.describe_fragment(f, fragment_bytes[f.name]) for f in fragments}
+    released = fragments if request.measures_groups else [f.apply_reduction() for f in fragments]
+    facts = {f.name: sources.describe_fragment(f, fragment_bytes[f.name]) for f in released}
     facts |= {name: describe_step(size) for name, size in sizes.items()}
     # One task reads such a fragment whole, as it does a small one.
     facts |= {name: replace(facts[name], byte_count=0) for name in positional_names}
