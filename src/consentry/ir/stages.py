@@ -52,6 +52,7 @@ class StageRequest(Struct, frozen=True):
     integers: tuple[tuple[str, int], ...] = ()
     reuse: ReuseRequest | None = None  # Asks for the stages of the plan that this one yields
     step_sizes: tuple[StepSize, ...] = ()  # Of each of `reuse.candidates`
+    memory_bytes: int = 0  # The most that a task can have
 
 
 def format_hash(keys: Sequence[str], spread_columns: Sequence[str] = ()) -> str:

@@ -303,6 +303,20 @@ def test_quantiles_are_exact_and_no_task_holds_a_group(skewed, column, keys):
     assert assert_stages_match_pooled(skewed, sql, bucket_count=2, seed=None)
 
 
+@pytest.mark.parametrize(("memory_bytes", "has_one_pass"), [(LARGE * 8, True), (LARGE // 8, False)])
+def test_quantile_that_is_joined_to_its_rows_has_one_pass_if_they_fit(
+    skewed, memory_bytes, has_one_pass
+):
+    sql = (
+        "SELECT id, middle FROM bank_01.events JOIN (SELECT hot, median(whole) AS middle "
+        "FROM bank_01.events GROUP BY 1) USING (hot) WHERE whole > middle"
+    )
+    stage_plan = assert_stages_match_pooled(skewed, sql, memory_bytes=memory_bytes)
+    assert (len(stage_plan.stages) == 1) == has_one_pass
+    other_sql = "SELECT kind, median(money) FROM bank_01.events GROUP BY 1"
+    assert len(assert_stages_match_pooled(skewed, other_sql, memory_bytes=memory_bytes).stages) > 2
+
+
 def test_second_pass_of_a_quantile_reads_few_values(skewed):
     sql = "SELECT kind, median(money) FROM bank_01.events GROUP BY 1"
     last = assert_stages_match_pooled(skewed, sql, seed=None).stages[-1]

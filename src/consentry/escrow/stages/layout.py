@@ -204,6 +204,7 @@ async def create_layout(
             byte_count, node_count, admission.slot_count, bucket_bytes, is_retained
         )
         request = _create_stage_request(execution, fragment_bytes, limit_bytes, count, reuse)
+        request = replace(request, memory_bytes=memory_bytes)
         with suppress(InvalidContractError):  # Only the stages exceed the planner's limits.
             if (plan := await resources.engine.create_stage_plan(request)) is not None:
                 graph = add_stages(graph, plan, count, constraints)

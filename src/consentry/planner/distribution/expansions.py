@@ -36,9 +36,12 @@ from consentry.planner.analysis.decomposition import ROW_COUNT
 from consentry.planner.analysis.lineage import Demand, demand_columns, trace_columns
 from consentry.planner.distribution.aggregates import create_aggregate
 from consentry.planner.distribution.estimates import RowEstimator
-from consentry.planner.distribution.keys import get_partition_keys, list_key_pairs
+from consentry.planner.distribution.keys import get_partition_keys, list_key_pairs, trace_each_key
 from consentry.planner.distribution.quantiles import expand_quantiles
 from consentry.planner.distribution.recursions import unroll_recursion
+
+_COUNT_NAMES = ("count", "count_star")
+_HELD_VALUE_BYTES = 32  # A quantile keeps its values in a growing array, which cannot spill
 
 
 def trace_statements(root: Relation) -> dict[Relation, Demand]:
@@ -62,10 +65,23 @@ def find_recursive_terms(root: Relation) -> set[Relation]:
 
 
 def expand_operators(
-    root: Relation, estimator: RowEstimator, integers: Mapping[str, int]
+    root: Relation, estimator: RowEstimator, integers: Mapping[str, int], memory_bytes: int
 ) -> Relation:
-    """`integers` has the values of parameters that may bound a recursion."""
+    """`integers` has the values of parameters that may bound a recursion.
+
+    `memory_bytes` is the most that one task can have.
+    """
     demands, recursive_terms = trace_statements(root), find_recursive_terms(root)
+    self_join_keys = _list_self_join_keys(root, estimator)
+
+    def keeps_groups(aggregate: Aggregate) -> bool:
+        """A join brings each group into one task anyway, which could even hold all values."""
+        child, keys = aggregate.inputs[0], aggregate.keys
+        call_count = sum(call.name not in _COUNT_NAMES for call in aggregate.aggregates)
+        byte_count = estimator.estimate(child) * call_count * _HELD_VALUE_BYTES
+        return byte_count <= memory_bytes and any(
+            map(trace_each_key(child, keys).issuperset, self_join_keys)
+        )
 
     def expand(original: Relation, inputs: tuple[Relation, ...]) -> Relation:
         relation = replace(original, inputs=inputs)
@@ -73,7 +89,8 @@ def expand_operators(
             return relation
         match relation:
             case Aggregate():
-                return _expand_aggregate(relation, demands[original], estimator)
+                is_kept = keeps_groups(relation)
+                return _expand_aggregate(relation, demands[original], estimator, is_kept)
             case Window():
                 return _separate_windows(relation, demands[original])
             case Join(kind="MARK") if estimator.is_large(inputs[1]):
@@ -85,7 +102,25 @@ def expand_operators(
     return rewrite_relations(root, expand)
 
 
-def _expand_aggregate(aggregate: Aggregate, demand: Demand, estimator: RowEstimator) -> Relation:
+def _list_self_join_keys(
+    root: Relation, estimator: RowEstimator
+) -> list[set[tuple[str, Expression]]]:
+    """Return the keys of each large join that has the same fragment's columns on both sides."""
+    results = []
+    for join in list_relations([root]):
+        if isinstance(join, Join) and all(map(estimator.is_large, join.inputs)):
+            pairs = list_key_pairs(join)
+            left = trace_each_key(join.inputs[0], [pair.left for pair in pairs])
+            if len(left) == len(pairs) > 0 and left == trace_each_key(
+                join.inputs[1], [pair.right for pair in pairs]
+            ):
+                results.append(left)
+    return results
+
+
+def _expand_aggregate(
+    aggregate: Aggregate, demand: Demand, estimator: RowEstimator, keeps_groups: bool
+) -> Relation:
     child = aggregate.inputs[0]
     calls = tuple(
         call if index in demand else create_null(call.type)
@@ -95,7 +130,8 @@ def _expand_aggregate(aggregate: Aggregate, demand: Demand, estimator: RowEstima
         return create_aggregate(child, aggregate.keys, calls, aggregate.grouping_sets)
     if aggregate.grouping_sets or any(map(_is_grouping_call, calls)):
         return _expand_grouping_sets(replace(aggregate, aggregates=calls), estimator)
-    return _expand_calls(create_aggregate(child, aggregate.keys, calls), estimator)
+    output = create_aggregate(child, aggregate.keys, calls)
+    return output if keeps_groups else _expand_calls(output, estimator)
 
 
 def _expand_calls(output: Project, estimator: RowEstimator) -> Relation:

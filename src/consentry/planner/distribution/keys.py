@@ -84,6 +84,18 @@ def trace_keys(
                 pending += _trace_operator(relation, items)
 
 
+def trace_each_key(
+    relation: Relation, keys: Sequence[Expression], *, enters_aggregates: bool = True
+) -> set[tuple[str, Expression]]:
+    """Return the name of each leaf that computes one of `keys`, with its form of that key."""
+    traces = (
+        item
+        for key in keys
+        for item in trace_keys(relation, [key], enters_aggregates=enters_aggregates)
+    )
+    return {(leaf.name, key) for leaf, (key,) in traces}
+
+
 def _trace_operator(
     relation: Relation, keys: tuple[Expression, ...]
 ) -> list[tuple[Relation, tuple[Expression, ...]]]:

@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 
 from consentry.ir.expressions import (
     Expression,
@@ -49,7 +50,7 @@ from consentry.planner.distribution.keys import (
     get_partition_keys,
     list_key_pairs,
     select_hash_keys,
-    trace_keys,
+    trace_each_key,
 )
 from consentry.planner.distribution.partitionings import (
     HashKeys,
@@ -172,15 +173,7 @@ class PlacementSearch:
         They do if they include a subject, or the keys of a large join or of a large grouped
         fragment. Any other keys may have a few, very large groups.
         """
-
-        def trace(relation: Relation, keys: Sequence[Expression]) -> set[tuple[str, Expression]]:
-            traces = (
-                item
-                for key in keys
-                for item in trace_keys(relation, [key], enters_aggregates=False)
-            )
-            return {(leaf.name, key) for leaf, (key,) in traces}
-
+        trace = partial(trace_each_key, enters_aggregates=False)
         fine_keys = [{(name, f.subject)} for name, f in self.fragments.items() if f.subject]
         for leaf in filter(estimator.is_large, relations):
             if isinstance(leaf, Stored) and (keys := self.fragments[leaf.name].grouping_keys):

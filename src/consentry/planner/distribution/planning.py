@@ -208,7 +208,10 @@ def _create_stage_plan(request: StageRequest) -> StagePlan:
     row_counts = {name: size.row_count for name, size in sizes.items()}
     estimator = RowEstimator(fragments, fragment_bytes, row_counts)
     root = expand_operators(
-        order_joins(root, estimator.estimate), estimator, dict(request.integers)
+        order_joins(root, estimator.estimate),
+        estimator,
+        dict(request.integers),
+        request.memory_bytes,
     )
     released = fragments if request.measures_groups else [f.apply_reduction() for f in fragments]
     facts = {f.name: sources.describe_fragment(f, fragment_bytes[f.name]) for f in released}
