@@ -126,7 +126,9 @@ class InProcessTarget:
         plan, random, runs = _create_plan(request), Random(statement.sql), []
         for byte_counts in _FRAGMENT_BYTE_COUNTS:
             sizes = {fragment: random.choice(byte_counts) for fragment in plan.fragments}
-            if (stage_plan := plan_stages(request, plan, sizes.get)) is None:
+            memory_bytes = len(runs) % 2 << 50
+            stage_plan = plan_stages(request, plan, sizes.get, memory_bytes=memory_bytes)
+            if stage_plan is None:
                 continue
             try:
                 with self._files:
