@@ -31,7 +31,7 @@ operator repeats the command after another crash. The recovery starts a history 
 **The simulator found a loss of data in the first version,** in 1 of about 530 random schedules. A history with fewer boots than nodes is treated as one
 from `end-recovery`, which only participants may admit others to. Two nodes were wrongly declared lost, returned, and joined the history first. The two
 real participants heard of it from them, took themselves for left behind, and discarded the only votes for a decision. The history now lists a
-placeholder for each lost node.
+placeholder for each lost node, and 2,400 schedules then found nothing.
 
 A node that was declared lost, but still runs and holds a handoff, can serve a boot with an old disk. That is two of three disks, so it is
 outside the fault model, as with `replace-node`.

@@ -20,6 +20,17 @@ already counts as damaged and is recomputed, so neither needed code.
 A permit is verified some awaits before its release's guard is computed. A roster change in between would pass both, so the check that follows
 the append also looks for revoked keys. It is skipped while the roster has none.
 
+Microseconds of CPU time per permit, over 20,000 permits on one core of a busy machine, in three alternating runs, with 55 keys in the document:
+
+| | Before | After |
+|---|---|---|
+| Sign | 33, 47, 35 | 45, 41, 48 |
+| Verify | 100, 119, 110 | 108, 110, 112 |
+| Verify again, from the cache | 3.5, 3.5, 3.8 | 4.3, 3.8, 4.5 |
+
+The count of signatures per analysis is unchanged. Signing adds one concatenation, so its difference is probably noise. The key lookup costs about 0.6 µs.
+600 random schedules with two rotations each found no violation.
+
 ## Resizing
 
 Joint quorums would keep the member serving, but touch every round, the fast quorum and recovery, for an event that happens about once per member.

@@ -8,10 +8,11 @@ from functools import partial
 from consentry.consent.resources import Resources
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.encoding import compute_digest
-from consentry.model.errors import ConflictError, ConsentryError, PermissionDeniedError
+from consentry.model.errors import ConflictError, ConsentryError
 from consentry.model.identity import MemberInfo, NodeId, User
 from consentry.model.membership import KeyStatus, verify_member_document, verify_successor
-from consentry.node.roster_store import RosterStore
+from consentry.node.roster_store import RosterStore, check_member
+from consentry.runtime.rate_limit import RateLimiter
 from consentry.runtime.task_index import TaskIndex
 from consentry.runtime.tasks import Backoff, retry_while_unavailable
 from consentry.transport.hedging import call_member
@@ -21,6 +22,9 @@ from consentry.wire.records import get_sequence_key, get_sequence_number
 _TURN_SECONDS = 2.0  # Lets one node announce for all
 _RETRY_SECONDS_MAX = 10.0
 _FETCH_INTERVAL_SECONDS = 1.0
+# Each adoption stores the whole roster again, and fails the permits and releases under way.
+_ADOPTION_INTERVAL_SECONDS = 60
+_ADOPTION_BURST_COUNT = 30
 
 
 class AnnounceDocument(Request[None], frozen=True):
@@ -50,6 +54,13 @@ class MemberDocuments:
         self._close_node_permits = close_node_permits
         self._announcements = TaskIndex[None](resources.tasks)  # By member and version
         self._fetches = TaskIndex[None](resources.tasks)  # By member
+        self._admitted_versions: dict[str, int] = {}  # So that a repetition is not charged
+        self._limiter = RateLimiter(
+            1,
+            lambda: asyncio.get_running_loop().time(),
+            _ADOPTION_BURST_COUNT * _ADOPTION_INTERVAL_SECONDS,
+            f"1/{_ADOPTION_INTERVAL_SECONDS} of a key change",
+        )
 
     def start(self) -> None:
         resources = self._resources
@@ -138,11 +149,19 @@ class MemberDocuments:
         return f"document_confirmed/{member}.{compute_digest(member_id)[:16]}/"
 
     async def _handle_announcement(self, peer: Peer, request: AnnounceDocument) -> None:
-        resources, document = self._resources, request.document
-        verify_member_document(document, resources.environment.roster.get_member(peer.member))
+        document = request.document
+        self._admit_document(document, peer.member)
         await self._roster_store.adopt_documents([document])
         if nodes := document.list_revoked_nodes(request.confirmed_version):
             await self._close_node_permits(nodes)
+
+    def _admit_document(self, document: MemberInfo, member: str) -> None:
+        known = self._resources.environment.roster.get_member(member)
+        verify_member_document(document, known)
+        check_member(document)
+        if document.version > self._admitted_versions.get(member, known.version):
+            self._limiter.acquire(member, _ADOPTION_INTERVAL_SECONDS)
+            self._admitted_versions[member] = document.version
 
     def _handle_get(self, peer: Peer, request: GetDocuments) -> tuple[MemberInfo, ...]:
         return tuple(
@@ -157,10 +176,9 @@ class MemberDocuments:
         request = GetDocuments({item.verify_key: item.version for item in roster})
         documents = []
         for document in await call_member(resources.transport, member, request):
-            with suppress(PermissionDeniedError):
-                if document.name in roster:
-                    verify_member_document(document, roster.get_member(document.name))
-                    documents.append(document)
+            with suppress(ConsentryError):  # One member's document must not block the others.
+                self._admit_document(document, document.name)
+                documents.append(document)
         if documents:
             await self._roster_store.adopt_documents(documents)
 

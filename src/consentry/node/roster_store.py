@@ -44,6 +44,7 @@ from consentry.wire.records import (
 
 _RESERVED_NAMES = ("alliance", "attached")  # Schemas in SQL
 _VERIFY_KEY_BYTES = 32
+_DOCUMENT_BYTES_MAX = 32 * 1024
 _NOTIFICATION_TIMEOUT_SECONDS = 2.0
 
 
@@ -69,6 +70,10 @@ def check_member(member: MemberInfo) -> None:
         raise InvalidRequestError(f"the member name {member.name!r} is reserved")
     if len(member.nodes) not in NODE_COUNTS:
         raise InvalidRequestError(f"a member has 1, 3 or 5 nodes, not {len(member.nodes)}")
+    if len(encode(member)) > _DOCUMENT_BYTES_MAX:
+        raise InvalidRequestError(
+            f"the document of {member.name} is over {_DOCUMENT_BYTES_MAX} bytes"
+        )
     check_count("keys", member.keys, KEY_COUNT_MAX)
     if {len(member.verify_key), *(len(key.verify_key) for key in member.keys)} != {
         _VERIFY_KEY_BYTES

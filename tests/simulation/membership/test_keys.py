@@ -217,3 +217,17 @@ def test_document_of_another_root_is_refused():
         assert escrow.environment.roster.get_member(OWNER) == world.identities[OWNER].info
 
     run_simulation(run_scenario())
+
+
+def test_peers_adopt_a_flood_of_documents_slowly_and_reach_the_last():
+    async def run_scenario():
+        world = (await start_alliance(0, {})).world
+        (escrow,), identity = world.list_machines(ESCROW), world.identities[OWNER]
+        for _ in range(45):
+            identity = identity.move_node(0, identity.endpoints[0])
+            await publish_document(world, identity)
+        assert escrow.environment.roster.version <= 33
+        await asyncio.sleep(80)
+        assert escrow.environment.roster.get_member(OWNER) == identity.info
+
+    run_simulation(run_scenario())

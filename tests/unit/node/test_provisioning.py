@@ -105,3 +105,11 @@ def test_replacement_opens_no_file_of_another_node(member, tmp_path):
     (member.get_node_directory(1) / "temporary").symlink_to(tmp_path / "deleted")
     identity = member.replace_node(0, tmp_path / "replacement", Endpoint("10.0.0.9", 1, 2, 3))
     assert member.load_identity() == identity
+
+
+def test_document_stays_within_its_limits_after_many_rotations(tmp_path):
+    identity = create_member("bank", [Endpoint(f"10.0.0.{i}", 1, 2, 3) for i in range(5)])
+    for _ in range(45):
+        identity = identity.add_keys([1]).retire_keys()
+    MemberDirectory(tmp_path).store_identity(identity)
+    assert len(read_member_file(tmp_path / "member.json").keys) == 200
