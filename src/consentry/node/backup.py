@@ -150,8 +150,14 @@ def _mark_and_verify_copy(directory: Path, config: NodeConfig, is_running: bool)
 
 
 async def list_missing_files(
-    directory: Path, config: NodeConfig, was_initialized: bool = True, is_running: bool = False
+    directory: Path,
+    config: NodeConfig,
+    was_initialized: bool = True,
+    is_running: bool = False,
+    *,
+    is_current_only: bool = False,
 ) -> set[str]:
+    """With `is_current_only`, the only required blobs are the parts of the current tables."""
     node_count = len(config.api_urls)
     store = Store(open_database(directory / LEDGER_FILE_NAME, node_count))
     try:
@@ -167,6 +173,8 @@ async def list_missing_files(
         intact_paths = []
         deadline = time.monotonic() + (_BLOB_TIMEOUT_SECONDS if is_running else 0)
         for blob in _iter_required_blobs(store, part_ids):
+            if is_current_only and blob.blob_id not in part_ids:
+                continue
             name = f"{BLOB_DIRECTORY_NAME}/{blob.blob_id}"
             path = directory / name
             while not path.exists() and time.monotonic() < deadline:

@@ -96,16 +96,18 @@ def _write_nodes(identity: MemberIdentity, sources: Sequence[Path], output: Path
     for source in sources:
         _copy_files(source, first, [f"{name}/*" for name in names])
     asyncio.run(_merge_ledgers(identity, first, sources))
-    spares = list(sources[1:])
-    while paths := asyncio.run(list_missing_files(first, load_config(first))):
-        if not spares:
-            raise ConflictError(
-                f"no node has an intact {min(paths)}; start the nodes, and check `consentry health`"
-            )
-        source = spares.pop()
+    config = load_config(first)
+    for source in sources[1:]:
+        if not (paths := asyncio.run(list_missing_files(first, config))):
+            break
         for path in paths:
             if path.startswith(tuple(names)) and (source / path).is_file():
                 shutil.copy(source / path, first / path)
+    else:  # A crash can separate the deletion of a result or an old part from its record.
+        if paths := asyncio.run(list_missing_files(first, config, is_current_only=True)):
+            raise ConflictError(
+                f"no node has an intact {min(paths)}; start the nodes, and check `consentry health`"
+            )
     for node in others:
         patterns = [f"{LEDGER_FILE_NAME}*", BOOTSTRAP_FILE_NAME, *(f"{name}/*" for name in names)]
         _copy_files(first, node, patterns)

@@ -106,3 +106,22 @@ def test_shrinking_closes_the_download_of_a_retired_node(tmp_path):
         assert peer.run_as(*revoke, 60)["state"] == "acknowledged"
         with bank.connect("analyst") as analyst:
             assert fetch_total(analyst.submit(saving)) == 33
+
+
+def test_resize_needs_every_table_part_but_no_deleted_result(tmp_path):
+    with Bank(tmp_path, "bank_a", 1) as bank:
+        bank.set_up([1, 2])
+        blob_directory = bank.node_directories[0] / "blobs"
+        (part,) = blob_directory.iterdir()
+        with bank.connect("analyst") as analyst:
+            assert fetch_total(analyst.submit(create_contract([bank], bank))) == 3
+        bank.stop_node(0)
+        (result,) = (path for path in blob_directory.iterdir() if path.is_file() and path != part)
+        result.unlink()
+        hosts = [allocate_host() for _ in range(3)]
+        moved_part = part.rename(tmp_path / part.name)
+        assert f"intact blobs/{part.name}" in resize_bank(bank, hosts, exit_code=1)
+        moved_part.rename(part)
+        start_resized_bank(bank, hosts, resize_bank(bank, hosts))
+        with bank.connect("analyst") as analyst:
+            assert fetch_total(analyst.submit(create_contract([bank], bank))) == 3
