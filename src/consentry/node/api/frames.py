@@ -68,7 +68,7 @@ async def upload_frame(
         raise
     # Keyed, because approvers see the id and must not be able to test a guess of the content.
     identity = ("frame", call.user.name, idempotency_key or call.request_id or blob_id)
-    frame_id = context.signer.derive_key(encode((*identity, hasher.hexdigest()))).hex()[:32]
+    frame_id = context.signer.derive_lasting_key(encode((*identity, hasher.hexdigest()))).hex()[:32]
     info = FrameInfo(frame_id, description.columns, description.row_count, expires_at)
     value = encode(StoredFrame(info, call.user.name, blob))
     (record,) = await context.ledger.decide([Record(get_frame_key(frame_id), value, now)])
