@@ -6,12 +6,14 @@ from unittest import mock
 
 import pytest
 
-from consentry.consent.messages import StopAttempts
+from consentry.consent.messages import EndDelivery, StopAttempts
 from consentry.runs.driver import Driver
+from tests.simulation.alliance.test_coverage import get_machine, open_fetch
 from tests.simulation.alliance.test_delegation import count_requests, submit_draft
 from tests.simulation.alliance.test_escrow_work import slow_computations
 from tests.simulation.alliance.test_liveness import submit_at_node, wait_until_finished
 from tests.support.simulator.alliance.engine import FakeWorkspace
+from tests.support.simulator.alliance.outages import wait_for_closed_permits
 from tests.support.simulator.alliance.scenarios import start_workload
 from tests.support.simulator.alliance.workload import ESCROW, OWNERS, REQUESTER
 from tests.support.simulator.runner import run_simulation
@@ -108,3 +110,25 @@ def test_each_node_pings_one_other_while_runs_are_open(monkeypatch):
             assert 0 < counts["Ping"] <= 10 * (len(gateways) - 1)
 
     run_simulation(run_scenario())
+
+
+def test_sweep_does_not_fence_a_delivery_whose_permits_are_returning():
+    def delay_return(source, destination, request, is_reply):
+        return 3.0 if isinstance(request, EndDelivery) and not is_reply else 0.0
+
+    async def run_scenario(download_seconds):
+        async with start_workload(0) as workload:
+            fetch = await open_fetch(
+                workload, await workload.run_analysis(workload.create_draft(), 0)
+            )
+            workload.world.network.get_extra_delay = delay_return
+            counts = count_requests(workload.world, ESCROW)
+            await asyncio.sleep(download_seconds)
+            await get_machine(workload, REQUESTER).process.create_task(close_fetch(fetch))
+            await wait_for_closed_permits(workload.world, 12)
+            return counts["FenceAttempts"]
+
+    async def close_fetch(fetch):
+        fetch.close()
+
+    assert [run_simulation(run_scenario(seconds)) for seconds in (6, 8, 10)] == [0, 0, 0]

@@ -54,6 +54,8 @@ _PROPOSAL_TIMEOUT_SECONDS = 10.0
 _WATCH_INTERVAL_SECONDS = 0.1
 _RETURN_DELAY_SECONDS = 0.1  # A revocation may have to wait for a node that fails meanwhile.
 _HEARTBEAT_INTERVAL_SECONDS = 5.0
+# A delivery's permits return through its escrow. Each issuer's sweep would fence it again.
+_DELIVERY_RETURN_SECONDS = 4.0
 _LEASE_TIMEOUT_SECONDS = 0.9  # Then the issuer learns what it waits for, and asks again
 
 
@@ -104,6 +106,7 @@ class Attempts:
         self._attempts: dict[str, HeldAttempt] = {}
         self._heartbeats: dict[NodeId, tuple[float, asyncio.Task[None] | None]] = {}
         self._is_return_scheduled = False
+        self._returning_ids: set[str] = set()
         self._unreturned: dict[NodeId, list[FinishedAttempt]] = {}
 
     def start(self) -> None:
@@ -297,6 +300,11 @@ class Attempts:
         """Call this only once the attempt can move no more bytes."""
         self._attempts.pop(held.attempt_id, None)
         held.removed.set()
+        if held.attempt.kind == "delivery":
+            self._returning_ids.add(held.attempt_id)
+            asyncio.get_running_loop().call_later(
+                _DELIVERY_RETURN_SECONDS, self._returning_ids.discard, held.attempt_id
+            )
 
     def return_permits(
         self, attempt_id: str, permits: Iterable[tuple[NodeId, str]], end: Signed | None = None
@@ -351,7 +359,11 @@ class Attempts:
         if request.is_probe:
             if self._get_earlier_lease_seconds() > 0:
                 return request.attempt_ids
-            return tuple(held.attempt_id for held in live)
+            return tuple(
+                key
+                for key in request.attempt_ids
+                if key in self._attempts or key in self._returning_ids
+            )
         # Without tasks, which cost loop iterations. The failure of one does not skip the others.
         async with AsyncExitStack() as stops:
             for held in live:
