@@ -69,3 +69,19 @@ be readable alone. One string of another length makes a segment's ids plain text
 - That encoded bytes bound a scanner's call. A sequence encodes to almost nothing, so an endless scan never returned its first rows.
 - That segments are large. With 160 buckets, a part gave segments of 6,500 rows. Scanning and encoding four columns then took 168 ns per row and decoding 35, against
   75 and 10 without buckets. Tasks of three parts take 135 and 21, and of four 128 and 17, so a task now outputs up to 128 MiB.
+
+## Ids by byte position
+
+At full size, 85% of the bulk scanners' samples were outside DuckDB's scan. An IBAN was three 64-bit words, and each word's dictionary of high bytes
+took 17% of a bucketed scan. Strings of one length now keep only the varying bits of each byte position, two digits to a plane, and NumPy moves them into buckets.
+Nanoseconds per row to scan, bucket and encode 2.3 million rows; bytes per row; nanoseconds to decode. Two pairs of simultaneous runs, each the best of three:
+
+| Columns | Buckets | Words | By position |
+|---|--:|---|---|
+| Two IBANs, amount | 160 | 371, 575; 6.24; 105, 113 | 291, 398; 6.07; 78, 90 |
+| IBAN with NULLs, amount, channel | 160 | 405, 439; 3.16; 89, 96 | 255, 349; 3.08; 86, 87 |
+| Two IBANs, amount, time, channel | 40 | 507, 459; 12.12; 126, 133 | 383, 391; 12.00; 102, 94 |
+| Two IBANs, time | None | 258, 259; 9.17; 85, 89 | 204, 188; 9.08; 74, 68 |
+
+One plane for each position was about as fast, and took 6% more bytes than words. Words could encode differences, so sorted ids now take more bytes; that was not measured.
+What remains is flat: DuckDB's scan and export 27%, Arrow's `take` and concatenation 17%, zstd 11%, dictionaries 9%.

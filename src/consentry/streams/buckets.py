@@ -5,10 +5,12 @@ from collections.abc import Iterable, Iterator
 from itertools import repeat
 
 import duckdb
+import numpy
 import pyarrow
 import pyarrow.compute
 
 from consentry.model.errors import ConflictError
+from consentry.streams.codec.integers import view_array
 from consentry.streams.codec.segments import (
     EncodedSegment,
     clear_unencodable_null_slots,
@@ -87,11 +89,24 @@ def _sort_by_bucket(batch: pyarrow.RecordBatch) -> Iterator[BucketBatch]:
     order = pyarrow.compute.array_sort_indices(buckets)  # A stable counting sort
     if (schema := pyarrow.schema(map(_replace_views, rows.schema))) != rows.schema:
         rows = rows.cast(schema)
-    rows = pyarrow.compute.take(rows, order, boundscheck=False)
+    columns = [_reorder_column(column, order) for column in rows.columns]
+    rows = pyarrow.RecordBatch.from_arrays(columns, schema=schema)
     runs, start = pyarrow.compute.run_end_encode(buckets.take(order)), 0
     for bucket, end in zip(runs.values.to_pylist(), runs.run_ends.to_pylist(), strict=True):
         yield bucket, rows.slice(start, end - start)
         start = end
+
+
+def _reorder_column(column: pyarrow.Array, order: pyarrow.Array) -> pyarrow.Array:
+    """NumPy moves strings of one length several times as fast as Arrow, and their offsets stay."""
+    if column.type == pyarrow.string() and not (column.null_count or column.offset):
+        _, offset_buffer, data_buffer = column.buffers()
+        offsets = numpy.frombuffer(offset_buffer, "<i4", len(column) + 1)
+        if not offsets[0] and (width := offsets[1]) and (numpy.diff(offsets) == width).all():
+            values = numpy.frombuffer(data_buffer, f"V{width}", len(column))
+            data = pyarrow.py_buffer(values.take(view_array(order, "<i8")))
+            return pyarrow.Array.from_buffers(column.type, len(column), [None, offset_buffer, data])
+    return pyarrow.compute.take(column, order, boundscheck=False)
 
 
 def _replace_views(field: pyarrow.Field) -> pyarrow.Field:

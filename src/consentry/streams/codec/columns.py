@@ -12,6 +12,12 @@ from msgspec import Meta, Struct
 from numpy.typing import NDArray
 
 from consentry.streams.codec.blocks import decode_block, encode_block
+from consentry.streams.codec.fixed_text import (
+    WIDTH_MAX,
+    FixedText,
+    decode_fixed_text,
+    encode_fixed_text,
+)
 from consentry.streams.codec.integers import (
     SAMPLE_SIZE,
     EncodedIntegers,
@@ -28,7 +34,6 @@ from consentry.streams.codec.integers import (
 # DuckDB scans a dictionary several times faster than its decoded strings.
 STRING_DICTIONARY_TYPE = pyarrow.dictionary(pyarrow.int32(), pyarrow.string())
 
-_WORD_COUNT_MAX = 8
 _PAIR_TYPE = pyarrow.binary(16)
 # The largest share of distinct values in a sample for which a dictionary is built. A repeated UUID
 # saves 16 bytes that nothing else can compress, and a sample has fewer repeats than its column.
@@ -40,9 +45,9 @@ _Size = Annotated[int, Meta(ge=0, lt=1 << 31)]  # Arrow's string offsets have 32
 
 
 class Words(Struct, frozen=True, array_like=True, tag=0):
-    """Values of one width, cut into 64-bit integers. Ids then have constant or ordered words."""
+    """Values of one width, cut into 64-bit integers."""
 
-    width: Annotated[int, Meta(ge=1, le=8 * _WORD_COUNT_MAX)]
+    width: Annotated[int, Meta(ge=1, le=16)]
     words: list[EncodedIntegers]
 
 
@@ -62,7 +67,7 @@ class EncodedColumn(Struct, frozen=True, array_like=True):
     byte_count: _Size  # As Arrow, without a dictionary
     validity: memoryview | None
     dictionary: Dictionary | None
-    values: Words | Text  # The dictionary's, or else those that are not NULL
+    values: Words | Text | FixedText  # The dictionary's, or else those that are not NULL
 
 
 def is_encodable(column_type: pyarrow.DataType) -> bool:
@@ -94,6 +99,7 @@ def encode_column(
             column = column.take(renumbered.dictionary)
             codes = view_array(renumbered.indices, "<i4")
         dictionary = _encode_codes(codes, len(column), is_compressed)
+    values: Words | Text | FixedText
     if not width:
         values = _encode_strings(column, rows, is_compressed)
     elif width > 8:
@@ -207,31 +213,19 @@ def _decode_codes(dictionary: Dictionary, count: int) -> Integers:
     return codes
 
 
-def _encode_words(values: NDArray[numpy.bytes_], is_compressed: bool) -> Words:
-    word_count = -(-values.itemsize // 8)
-    matrix = values.astype(f"S{8 * word_count}", copy=False).view(">i8")
-    words = (matrix[index::word_count].astype(numpy.int64) for index in range(word_count))
-    return Words(values.itemsize, [encode_integers(word, is_compressed) for word in words])
-
-
-def _decode_words(encoded: Words, count: int, word_type: str) -> NDArray[numpy.bytes_]:
-    word_count = -(-encoded.width // 8)
-    matrix = numpy.empty(count * word_count, word_type)
-    for index, word in zip(range(word_count), encoded.words, strict=True):
-        matrix[index::word_count] = decode_integers(word, count)
-    return matrix.view(f"S{8 * word_count}").astype(f"S{encoded.width}", copy=False)
-
-
-def _decode_fixed_width(encoded: Words | Text, count: int, width: int) -> numpy.ndarray:
+def _decode_fixed_width(encoded: Words | Text | FixedText, count: int, width: int) -> numpy.ndarray:
     if not isinstance(encoded, Words) or encoded.width != width:
         raise ValueError(f"expected values of width={width}")
     if width > 8:
-        return _decode_words(encoded, count, "<i8")
+        pairs = numpy.empty(2 * count, "<i8")
+        for index, word in zip(range(2), encoded.words, strict=True):
+            pairs[index::2] = decode_integers(word, count)
+        return pairs.view(f"S{width}")
     (word,) = encoded.words
     return decode_integers(word, count).astype(f"<i{width}", copy=False)
 
 
-def _encode_strings(strings: pyarrow.Array, rows: _Rows, is_compressed: bool) -> Words | Text:
+def _encode_strings(strings: pyarrow.Array, rows: _Rows, is_compressed: bool) -> Text | FixedText:
     _, offset_buffer, data_buffer = strings.buffers()
     offsets = numpy.frombuffer(offset_buffer, "<i4", len(strings) + 1, 4 * strings.offset)
     data = memoryview(data_buffer or b"").cast("B")[offsets[0] : offsets[-1]]
@@ -239,28 +233,32 @@ def _encode_strings(strings: pyarrow.Array, rows: _Rows, is_compressed: bool) ->
     is_dense = rows is None or sizes.sum() == len(data)  # Arrow lets a NULL have bytes
     if is_compressed and is_dense and len(sizes) > _SMALL_DICTIONARY_SIZE:
         width = int(sizes[0])
-        if 0 < width <= 8 * _WORD_COUNT_MAX and sizes.min() == sizes.max():
-            indexes = None if rows is None else (offsets.take(rows) - offsets[0]) // width
+        if 0 < width <= WIDTH_MAX and sizes.min() == sizes.max():
+            indexes = rows
+            if rows is not None and len(data) != width * len(strings):  # NULLs have no bytes.
+                indexes = (offsets.take(rows) - offsets[0]) // width
             values = _take_rows(numpy.frombuffer(data, f"S{width}"), indexes)
-            return _encode_words(values, is_compressed)
+            return encode_fixed_text(values)
     if rows is not None:
         return _encode_strings(strings.take(wrap_array(rows, pyarrow.int64())), None, is_compressed)
     return Text(encode_planes(sizes, is_compressed), encode_block(data, is_compressed))
 
 
 def _decode_strings(
-    encoded: Words | Text, count: int, byte_count_max: int
+    encoded: Words | Text | FixedText, count: int, byte_count_max: int
 ) -> tuple[Integers, pyarrow.Buffer]:
     """Return the lengths of the strings, and their concatenation."""
     if isinstance(encoded, Words):
-        lengths = numpy.full(count, encoded.width)
+        raise ValueError("expected strings")
+    if isinstance(encoded, FixedText):
+        lengths = numpy.full(count, len(encoded.minimums))
     else:
         lengths = decode_planes(encoded.lengths, count)
     byte_count = int(lengths.sum())
     if max(int(lengths.view(numpy.uint64).max(initial=0)), byte_count) > byte_count_max:
         raise ValueError(f"the strings exceed byte_count={byte_count_max}")
-    if isinstance(encoded, Words):
-        return lengths, pyarrow.py_buffer(_decode_words(encoded, count, ">i8"))
+    if isinstance(encoded, FixedText):
+        return lengths, pyarrow.py_buffer(decode_fixed_text(encoded, count))
     return lengths, pyarrow.py_buffer(decode_block(encoded.block, byte_count))
 
 
