@@ -16,6 +16,8 @@ LOW_THRESHOLDS = {
     "scan_cache_free_bytes_min": 1,
     "indexed_row_count_min": 1,
     "fetched_row_count_max": 8,
+    "bucket_request_bytes": 300,
+    "bucketed_part_range_bytes_min": 1,
     "output_bytes_per_part_range": 300,
     "filtered_bytes_per_key_byte": 1,
     "packed_row_count_min": 8,

@@ -106,7 +106,7 @@ class WorkerEngine:
             "scanners": self._scanners.pool.slots,
             "small_tables": self._scanners.small_table_pool.slots,
             "bulk_scans": self._scanners.bulk_slots,
-            "link": self._server.link,
+            "link": self._server.link.slots,
             "workers": self._runner.pool.slots,
             "medium_workers": self._runner.medium_pool.slots,
             "large_workers": self._runner.large_pool.slots,

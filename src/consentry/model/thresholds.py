@@ -49,6 +49,9 @@ class Thresholds(Struct, frozen=True, kw_only=True):
     # Stages
     # Inputs that one node has fetched get stages above this share of its large jobs' memory.
     fetched_input_memory_share_max: float = 0.5
+    # Of Arrow data. Each request costs a key, two ledger writes and a TCP slow start.
+    bucket_request_bytes: int = 64 << 20
+    bucketed_part_range_bytes_min: int = 128 << 20  # Every node of the escrow requests each range
     bucket_bytes_min: int = 32 << 10
     # Below this, no algorithm for large inputs pays for its extra stages.
     large_relation_row_count: int = 100_000

@@ -5,7 +5,9 @@ from collections import Counter
 
 import pytest
 
+from consentry.consent.messages import CreateRequestKey
 from consentry.escrow.stages.session import Session
+from consentry.model.thresholds import Thresholds, set_thresholds
 from tests.simulation.alliance.test_escrow_work import finish_run
 from tests.support.simulator.alliance.engine import FakeWorkspace
 from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
@@ -112,5 +114,20 @@ def test_every_node_stops_its_tasks(seed, action, monkeypatch):
                 world.counts["tasks"],
                 world.counts["exchanged batches"],
             ) == counts
+
+    run_simulation(run_scenario())
+
+
+def test_default_thresholds_ask_a_medium_owner_once_from_each_node():
+    async def run_scenario():
+        set_thresholds(Thresholds())
+        async with start_workload(0, [ESCROW, *OWNERS], has_stages=True) as workload:
+            world, requests = workload.world, []
+            world.network.request_observers.append(
+                lambda caller, callee, request: requests.append((caller, callee.member, request))
+            )
+            assert (await finish_run(workload)).state == "ready"
+            counts = Counter(item[:2] for item in requests if isinstance(item[2], CreateRequestKey))
+            assert set(counts.values()) == {1}
 
     run_simulation(run_scenario())

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from tests.support.simulator.loop import SimulatedLoop, Violation
 from tests.support.simulator.mutation import apply_mutation
+from tests.support.thresholds import override_thresholds
 
 LEVELS = ("alliance", "ledger")
 _OTHER_PROPERTIES = ("liveness", "idleness", "refusal")
@@ -24,6 +25,8 @@ def get_mutations(level):
 def run_simulation(coroutine, is_tracing=False):
     loop = SimulatedLoop()
     loop.is_tracing = is_tracing
+    # The simulated tables then have several part ranges, and several requests for each.
+    override_thresholds(bucket_request_bytes=16 << 20, bucketed_part_range_bytes_min=1)
     return loop.run(coroutine)
 
 

@@ -269,7 +269,9 @@ def _iter_sources(
                 continue
             # Other columns go to other replicas, and the same ones to those that have them cached.
             node_index = int(compute_digest((answer.owner, fragments[name].columns))[:8], 16)
-            part_ranges = list_part_ranges(estimate, get_stream_count_max(size, byte_count))
+            count_max = max(size // get_thresholds().bucketed_part_range_bytes_min, 1)
+            count_max = min(count_max, get_stream_count_max(size, byte_count))
+            part_ranges = list_part_ranges(estimate, count_max)
             for part_range in part_ranges:
                 node_index = (node_index + 1) % replica_count
                 yield Source(name, answer.owner, part_range, size // len(part_ranges), node_index)

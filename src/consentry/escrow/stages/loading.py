@@ -14,11 +14,10 @@ from consentry.ir.graph import Exchange
 from consentry.model.encoding import encode
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
+from consentry.model.thresholds import get_thresholds
 from consentry.runtime.tasks import TaskSet, gather_or_cancel
 from consentry.workers.interface import SpooledInput, StagedStream
 
-# Of Arrow data. Each request costs the owner a ledger write, and its buckets arrive together.
-_REQUEST_BYTES = 16 << 20
 # Far more streams overflow the queue of the node's link, which then loses control messages.
 _STREAM_COUNT_MAX = 40
 
@@ -54,7 +53,8 @@ class BucketLoader:
         self, source: Source, bucket: int, later_buckets: tuple[int, ...]
     ) -> asyncio.Task[dict[int, SpooledInput]]:
         if (pull := self._pulls.get((source, bucket))) is None:
-            count = max(_REQUEST_BYTES * self._layout.bucket_count // max(source.byte_count, 1), 1)
+            request_bytes = get_thresholds().bucket_request_bytes
+            count = max(request_bytes * self._layout.bucket_count // max(source.byte_count, 1), 1)
             later = [item for item in later_buckets if (source, item) not in self._pulls]
             buckets = (bucket, *later[: count - 1])
             pull = self._tasks.start(self._pull_buckets(source, buckets))

@@ -22,8 +22,8 @@ from consentry.model.identity import NodeId
 from consentry.model.part_files import CorruptPartError
 from consentry.owner.scan.bucket_spools import BucketSpools
 from consentry.owner.scan.scanners import Scanners
-from consentry.owner.scan.transfer import LINK_CAPACITY, LinkWriter, Transfer
-from consentry.runtime.priority import Priority, PrioritySemaphore
+from consentry.owner.scan.transfer import Link, LinkWriter, Transfer
+from consentry.runtime.priority import Priority
 from consentry.runtime.tasks import wait_for_first
 from consentry.streams.sockets import (
     STALL_TIMEOUT_SECONDS,
@@ -184,7 +184,7 @@ class StreamServer:
         self.handler: StreamHandler | None = None
         self.scanners = scanners
         self.spools = BucketSpools(scanners)
-        self.link = PrioritySemaphore(LINK_CAPACITY)
+        self.link = Link()
         # A sender only encrypts, at about 5 Gbit/s.
         self.senders = SharedPool(create_worker, 1, _STREAM_COUNT_MAX)
         self._config = config

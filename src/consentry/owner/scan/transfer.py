@@ -19,9 +19,9 @@ from consentry.workers.handle import WORKER_FAILURE_COUNT_MAX, WorkerHungError
 from consentry.workers.interface import Scan
 from consentry.workers.messages import MemoryLimitError, OutgoingSegment, SegmentFile
 
-# The link is shared by this many small streams at a time, or by a third as many bulk streams.
-# One stream alone would leave it idle during slow start, and whenever its receiver is busy.
-LINK_CAPACITY = 12
+# This many streams share the link. Fewer would leave it idle during slow start, and whenever their
+# receivers are busy. While a small stream is sending, a bulk one counts as several.
+_LINK_CAPACITY = 12
 _BULK_LINK_WEIGHT = 3
 _BULK_BYTES_MIN = 192 << 20  # Of all of the owner's part ranges
 # A byte of output also costs time on the link and at the escrow.
@@ -29,7 +29,7 @@ _OUTPUT_RANK_FACTOR = 16
 _UNQUEUED_BYTES_MAX = 256 << 10  # Less than a round trip of the link's time
 _LINK_HOLD_SECONDS_MAX = 0.5  # For one batch. A slower receiver must not keep the link idle
 # Each batch costs a round trip to the sender, which takes milliseconds on a busy host.
-_BATCH_BYTES = 1 << 20
+_BATCH_BYTES = 2 << 20
 _BATCH_SEGMENT_COUNT_MAX = 128
 # After this long without output, a bulk stream queues with the small ones.
 _STARVATION_SECONDS = 60.0
@@ -198,12 +198,16 @@ class Transfer:
         self._scan_priority.size += (OUTPUT_COST_FACTOR + _OUTPUT_RANK_FACTOR) * excess_bytes
 
 
+class Link:
+    def __init__(self) -> None:
+        self.slots = PrioritySemaphore(_LINK_CAPACITY)
+        self.small_stream_count = 0  # Of those that have rows to write
+
+
 class LinkWriter:
     """Writes one stream's segments, each batch in its turn on the node's link."""
 
-    def __init__(
-        self, link: PrioritySemaphore, priority: Priority, write_batch: BatchWriter
-    ) -> None:
+    def __init__(self, link: Link, priority: Priority, write_batch: BatchWriter) -> None:
         self.priority = priority
         self._link = link
         self._write_batch = write_batch
@@ -214,12 +218,15 @@ class LinkWriter:
 
     async def write_files(self, files: Iterable[tuple[int, SegmentFile]]) -> None:
         """Each of `files` follows the index of its input."""
-        link, priority, held_weight = self._link, self.priority, 0
+        link, priority, held_weight = self._link.slots, self.priority, 0
+        is_small = priority.size < _BULK_BYTES_MIN
+        self._link.small_stream_count += is_small
         try:
             for batch in _iter_batches(files):
                 self._written_bytes += sum(item.segment.byte_count for item in batch)
                 if self._written_bytes > _UNQUEUED_BYTES_MAX:
-                    weight = _BULK_LINK_WEIGHT if priority.size >= _BULK_BYTES_MIN else 1
+                    is_yielding = not is_small and self._link.small_stream_count
+                    weight = _BULK_LINK_WEIGHT if is_yielding else 1
                     released_weight, held_weight = held_weight, 0
                     await link.acquire(priority, weight, released_weight)
                     held_weight = weight
@@ -229,6 +236,7 @@ class LinkWriter:
                     held_weight = 0
                 await written
         finally:
+            self._link.small_stream_count -= is_small
             if held_weight:
                 link.release(priority, held_weight)
 
