@@ -53,3 +53,15 @@ The target was half the time with 40% of the bytes. **Both are missed:** the fou
 | Waves this small are not warm | Eight large analyses ran five different queries. Those that hit sent 1 MB instead of 293 to 408 | Measure with waves of 300 |
 | Probably the bucket count, which follows a run's size | `forwarded_payments` hit nothing at 917 MB after a run of 681 MB. The counts were not recorded | Prefer a larger count that the escrow already holds. Not built |
 | Medium analyses have fresh thresholds, and windows that cut most parts at this scale | 2% fewer bytes | Only selections of rows served those |
+
+## Fewer bucket counts
+
+Buckets already go to nodes by index, so the assignment was stable. Four waves of eight large analyses, at scale 0.04 on 8 banks of 3 nodes, one run each:
+
+| Bucket counts | GB | CPU seconds |
+|---|---|---|
+| Every power of two | 2.82, 1.62, 1.45, 0.94 | 188, 109, 120, 97 |
+| Every second one, rounded up | 2.77, 1.25, 0.87, 0.49 | 203, 136, 162, 114 |
+| **Every second one, rounded down, and only with retention** | Not measured yet |  |
+
+Rounding up made buckets small, and cost CPU time. Without retention the first two waves sent 2.78 and 2.37 GB.

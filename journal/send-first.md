@@ -1,6 +1,6 @@
 # Sending first, in place of an estimate
 
-**Status: a prototype, not in the product.** `bench/alternatives/send_first.patch` applies to 853ff41d.
+**Status: rejected, since it gained nothing and a lookup needs its estimate. [Only the estimator's processes went](scan-processes.md).** `bench/alternatives/send_first.patch` applies to 853ff41d.
 
 ## Problem
 
