@@ -209,15 +209,16 @@ async def create_layout(
             if (plan := await resources.engine.create_stage_plan(request)) is not None:
                 graph = add_stages(graph, plan, count, constraints)
                 verify_graph(graph, execution.entry.contract.flows, constraints)
+    run_id = execution.held.attempt.run_id
     return ExecutionLayout(
         execution.entry.contract_id,
-        execution.held.attempt.run_id,
+        run_id,
         execution.snapshots,
         graph,
         constraints,
         bucket_bytes,
         byte_count,
-        tuple(_iter_sources(roster, graph, estimates, byte_count, bucket_bytes)),
+        tuple(_iter_sources(roster, run_id, graph, estimates, byte_count, bucket_bytes)),
         reuse.saved_steps if reuse else {},
         _assign_pieces(reuse.sources if reuse else (), node_count, graph.partition_count),
     )
@@ -247,6 +248,7 @@ def _create_stage_request(
 
 def _iter_sources(
     roster: Roster,
+    run_id: str,
     graph: TaskGraph,
     estimates: Sequence[OwnerEstimate],
     byte_count: int,
@@ -267,11 +269,14 @@ def _iter_sources(
             is_small = size * _SOURCES_PER_BUCKET_MAX < bucket_bytes
             if item.keys or item.is_matched or is_small or name not in fragments:
                 continue
-            # Other columns go to other replicas, and the same ones to those that have them cached.
-            node_index = int(compute_digest((answer.owner, fragments[name].columns))[:8], 16)
             count_max = max(size // get_thresholds().bucketed_part_range_bytes_min, 1)
             count_max = min(count_max, get_stream_count_max(size, byte_count))
             part_ranges = list_part_ranges(estimate, count_max)
+            # Other columns go to other replicas, and the same ones to those that have them cached.
+            # Filtered rows are seldom cached, so their runs must not all meet on a few replicas.
+            is_spread = len(part_ranges) < replica_count and fragments[name].spec.stated_terms
+            affinity = run_id if is_spread else fragments[name].columns
+            node_index = int(compute_digest((answer.owner, affinity))[:8], 16)
             for part_range in part_ranges:
                 node_index = (node_index + 1) % replica_count
                 yield Source(name, answer.owner, part_range, size // len(part_ranges), node_index)
