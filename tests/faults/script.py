@@ -1,6 +1,6 @@
 """Builds scripted histories for the tests of the checker."""
 
-from tests.faults.checker.dataset import PooledTables
+from tests.faults.checker.dataset import PooledTables, format_partitioned_query
 from tests.faults.checker.history import History
 from tests.faults.checker.promises import check_promises
 from tests.faults.harness.proposal import DEFAULT_TERMS
@@ -151,6 +151,15 @@ class Script:
         entries["status"] = self.add_status("status", key, start + 3, "ready", reused_steps=steps)
         entries["fetch"] = self.add_fetch(key, start + 5, last_batch=last_batch)
         return entries
+
+    def add_partitioned_analysis(self, payee):
+        """Add a run of which `a` fetches the partition of `payee`."""
+        entries = self.add_analysis("partitioned", 100, template="rows", partition_banks=["a", "b"])
+        self.remove_record("b", "release", 100.5)  # It reads no holders.
+        entries["release"]["columns"] = ["amount"]
+        sql = f"FROM ({format_partitioned_query('{}', ['a', 'b'])}) WHERE payee = '{payee}'"
+        pooled = PooledTables([entry for entry in self.entries if entry["op"] == "load"])
+        entries["fetch"].update(bank="a", result=pooled.compute_summary("rows", 0, {"b": 1}, sql))
 
     def add_reviewed_analysis(self, op, decided_at, condition=None):
         self.add_call("approve", 100, bank="a", key="reviewed", condition=None)

@@ -75,6 +75,11 @@ def add_transfer_during_a_removal(script):
     script.add_transfer(44, 45).update(receiver="a/0")
 
 
+def add_attaching_run(script):
+    """Add a ready run that attaches `first`."""
+    script.add_analysis("attaching", 42)["terms"]["attached_key"] = "first"
+
+
 def add_late_run(script, outcome):
     terms = {**script.reusing["terms"], "step": "unused"}
     script.add_call("submit", 100, bank="a", key="late", terms=terms, outcome=outcome)
@@ -333,6 +338,7 @@ VIOLATIONS = {
         ),
         "partial_fetch": lambda s: s.add_fetch("first", 70, outcome="unknown", byte_count=1),
         "late_bytes": lambda s: s.add_fetch("first", 45, 70, last_arrival_after=55),
+        "result_of_an_attached_run": lambda s: (add_attaching_run(s), s.add_fetch("attaching", 70)),
         "derived_result": lambda s: s.add_fetch("reusing", 70),
         "result_derived_twice": add_transitive_reuse,
         "release": lambda s: s.add_release("first", 70),
@@ -394,6 +400,7 @@ VIOLATIONS = {
         "stale_snapshot": lambda s: s.add_analysis("stale", 100, last_batch=0),
         "snapshot_from_the_future": lambda s: s.add_analysis("early", 100, last_batch=2),
         "two_snapshots": lambda s: s.add_release("first", 13)["details"].update(snapshot_id="new"),
+        "rows_of_another_partition": lambda s: s.add_partitioned_analysis("b"),
         "recomputed": lambda s: s.add_fetch("first", 42)["result"].update(nonces=["1"]),
         "unreadable": lambda s: s.first["fetch"].update(result={"error": "truncated"}),
         "two_runs": lambda s: s.add_status("status", "first", 42, "ready", run_id="other"),
@@ -543,6 +550,7 @@ PERMITTED = {
         s.add_call("revoke", 110, **PURPOSE_SCOPE, outcome="unknown"),
         s.add_fetch("old", 130),
     ),
+    "own_partition": lambda s: s.add_partitioned_analysis("a"),
     "approval_omits_a_revoked_escrow": lambda s: add_analysis_without_an_escrow(s, "a", 80),
     "new_contract_after_a_reinstatement": lambda s: (
         s.add_revocation(80, PURPOSE_SCOPE),
