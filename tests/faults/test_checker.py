@@ -75,9 +75,12 @@ def add_transfer_during_a_removal(script):
     script.add_transfer(44, 45).update(receiver="a/0")
 
 
-def add_attaching_run(script):
-    """Add a ready run that attaches `first`."""
-    script.add_analysis("attaching", 42)["terms"]["attached_key"] = "first"
+def fetch_after_revoking_an_attached_run(script):
+    script.add_analysis("rows", 100, template="rows")
+    script.add_analysis("attaching", 110)["terms"]["attached_key"] = "rows"
+    script.add_revocation(120, {**CONTRACT_SCOPE, "name": "contract_rows"})
+    assert script.get_states()["P2"] == "valid"
+    script.add_fetch("attaching", 130)
 
 
 def add_late_run(script, outcome):
@@ -338,7 +341,7 @@ VIOLATIONS = {
         ),
         "partial_fetch": lambda s: s.add_fetch("first", 70, outcome="unknown", byte_count=1),
         "late_bytes": lambda s: s.add_fetch("first", 45, 70, last_arrival_after=55),
-        "result_of_an_attached_run": lambda s: (add_attaching_run(s), s.add_fetch("attaching", 70)),
+        "result_of_an_attached_run": fetch_after_revoking_an_attached_run,
         "derived_result": lambda s: s.add_fetch("reusing", 70),
         "result_derived_twice": add_transitive_reuse,
         "release": lambda s: s.add_release("first", 70),
