@@ -9,7 +9,7 @@ import pytest
 from tests.faults.checker.availability import measure_availability
 from tests.faults.checker.coverage import count_features, measure_peak_concurrency
 from tests.faults.checker.history import History
-from tests.faults.script import Script
+from tests.faults.script import CONTRACT_SCOPE, Script
 
 PURPOSE_SCOPE = {"bank": "b", "kind": "purpose", "name": "fraud"}
 RETENTION_SCOPE = {"bank": "b", "kind": "retention", "name": "payments"}

@@ -58,7 +58,7 @@ def list_records(alliance, bank, run, kind):
     return list(auditor.iter_audit_records(kind=kind, contract_id=run.contract_id))
 
 
-def test_frame_is_logged_by_its_member_and_hidden_from_the_owners(alliance, tmp_path):
+def test_frame_is_logged_by_its_member_and_hidden_from_the_owners(alliance):
     run = submit(alliance, JOIN_SQL, {"Suspects": SUSPECTS.to_pandas()})
     assert run.fetch_result().to_pylist() == TOTALS
     [release] = list_records(alliance, "bank_01", run, "release")
@@ -76,7 +76,8 @@ def test_frame_is_logged_by_its_member_and_hidden_from_the_owners(alliance, tmp_
     draft = alliance.connect("bank_01").get_draft(run.contract_id)
     with pytest.raises(InvalidContractError, match="has uploaded no frame"):
         alliance.connect("bank_02").submit(draft)
-    alliance.connect("bank_01", "auditor").export_audit(tmp_path / "audit.jsonl")
+    records = alliance.connect("bank_01", "auditor").iter_audit_records(table="attached.suspects")
+    assert release.key in [record.key for record in records]
 
 
 def test_template_hash_covers_the_schema_of_a_frame(alliance):

@@ -18,7 +18,7 @@ _KINDS = frozenset(
     run proposed_outcome recipient receipt request intent
     permit permit_set release request_key target_size fence audit_index
     computed placement failure delivered result result_origin blob deletion issued_receipt
-    quota window withdrawn notification
+    quota window withdrawn notification frame
     """.split()  # noqa: SIM905
 )
 # The records that every table change adds. They move by their number, whatever their age.
