@@ -95,6 +95,10 @@ largest bank's rate; the whole rate needs 20 GB. Seconds from proposal to result
 
 ## What remains
 
+Half of a lookup's scan time is Arrow's decoding of whole pages: 0.35 ms for a row of five columns. Smaller batches of pages gained nothing. Lowering a
+page header's value count to the last needed row saved a quarter of that step, but a scanner then took 72, 68 and 75 ms per lookup, against 81, 80
+and 67. Caching outputs by key would serve the busiest accounts, but its timing would tell an escrow which accounts others look up.
+
 Half of the rest is three analyses that release or deduplicate every row of a week. Per part of a million rows, DuckDB takes 21 ms to decode an IBAN
 column and 110 ms more to deduplicate it. Reading and verifying are 4 to 20% of these scans, and encoding up to 55%.
 

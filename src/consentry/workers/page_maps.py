@@ -34,7 +34,9 @@ from consentry.model.part_files import (
 from consentry.workers.part_file_system import read_footer, read_part
 
 _FORMAT_VERSION = b"1"
-_DECODED_ROW_COUNT_MAX = 1 << 20  # At once
+# Pages are decoded together until they reach either.
+_BATCH_ROW_COUNT = 1 << 20
+_BATCH_BYTES = 4 << 20
 # The types for which Arrow and DuckDB read the same values from Parquet, besides decimals
 _TYPE_NAMES = {
     "bool": "BOOLEAN",
@@ -108,13 +110,14 @@ def _fetch_column(requests: Sequence[tuple[PartFile, _ColumnMap, Sequence[int]]]
 
 
 def _iter_batches(pages: Iterator[Page]) -> Iterator[list[Page]]:
-    batch, row_count = list[Page](), 0
+    batch, row_count, byte_count = list[Page](), 0, 0
     for page in pages:
-        if batch and row_count + page.row_count > _DECODED_ROW_COUNT_MAX:
+        if row_count >= _BATCH_ROW_COUNT or byte_count >= _BATCH_BYTES:
             yield batch
-            batch, row_count = [], 0
+            batch, row_count, byte_count = [], 0, 0
         batch.append(page)
         row_count += page.row_count
+        byte_count += len(page.data) + len(page.dictionary)
     yield batch
 
 

@@ -390,6 +390,23 @@ def test_each_hop_of_a_trace_is_a_lookup(
     assert sorted(read_scan(scan)["payer"].to_pylist()) == expected_payers
 
 
+def test_long_list_is_not_probed_but_another_term_is(paths):
+    parameters = {"ids": list(range(3000))}
+    scan = create_lookup(paths, "payer IN $ids", parameters=parameters)
+    assert probe_scan(scan) == [None] * 3
+    scan = create_lookup(paths, "payer IN $ids AND payee = 999995", parameters=parameters)
+    assert sum(item.row_count for item in probe_scan(scan)) == 1
+    assert read_scan(scan)["payer"].to_pylist() == [5]
+
+
+def test_rows_of_many_batches_of_pages_keep_their_order(paths, monkeypatch):
+    scan = create_lookup(paths, "payer IN $ids", parameters={"ids": list(range(0, 9000, 45))})
+    expected = read_scan(scan)
+    monkeypatch.setattr(page_maps, "_BATCH_BYTES", 1)
+    assert len(expected) == 200
+    assert read_scan(scan) == expected
+
+
 def test_estimate_for_the_escrow_does_not_depend_on_rows_that_the_filter_drops(paths):
     override_thresholds(output_bytes_per_part_range=1)
     scans = (

@@ -116,8 +116,16 @@ def probe_indexes(
         or not any(os.path.exists(part.path + INDEX_DIRECTORY_SUFFIX) for part in parts)
     ):
         return [None] * len(parts)
-    hashes = _hash_keys(scan, list_key_tests(condition), values)
+    tests = [test for test in list_key_tests(condition) if not _has_long_list(test, values)]
+    hashes = _hash_keys(scan, tests, values) if tests else {}
     return [_evaluate_condition(condition, part, hashes) for part in parts]
+
+
+def _has_long_list(test: KeyTest, values: Mapping[str, Any]) -> bool:
+    """Binding such a parameter once more would take longer than the scan of a part."""
+    items = (values[name] for name in (test.keys.parameters if test.keys else ()))
+    count_max = get_thresholds().probed_key_count_max
+    return any(isinstance(item, list) and len(item) > count_max for item in items)
 
 
 def _hash_keys(
