@@ -28,6 +28,8 @@ QUERIES = {
             (SELECT a.score AS copy FROM alliance.lookups_0 b WHERE b.id = a.id) c
         GROUP BY CUBE (a.score, copy)""",
     "unnamed_count_with_a_parameter": "SELECT count(t.*) + $number FROM alliance.facts_0 t",
+    "unnamed_subquery_with_a_star_and_a_replaced_call": """
+        SELECT (SELECT arg_min_nulls_last(id, id) FROM (FROM alliance.facts_0))""",
     "bare_name_of_a_table_that_two_owners_have": """
         SELECT facts_0.id, (
             SELECT count(*) FROM bank_01.facts_0

@@ -7,7 +7,6 @@ from copy import deepcopy
 
 from consentry.dialect.database import Json
 from consentry.dialect.syntax import (
-    contains_class,
     format_expression,
     iter_nodes,
     list_named_items,
@@ -25,7 +24,9 @@ def rewrite_nulls_last_calls(root: Json) -> None:
     for node in iter_nodes(root):  # It descends into each call after its replacement
         for item in list_named_items(node):
             has_call = not item["alias"] and any(map(_find_operands, iter_nodes(item)))
-            if has_call and not contains_class(item, "STAR"):
+            # Only a star outside the item's subqueries expands it to several columns.
+            own_parts = iter_nodes(item, lambda part: "cte_map" in part)
+            if has_call and all(part.get("class") != "STAR" for part in own_parts):
                 item["alias"] = format_expression(item)
         if operands := _find_operands(node):
             call = deepcopy(parse_expression(_REPLACEMENTS[node["function_name"].lower()]))
