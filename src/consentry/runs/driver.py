@@ -254,6 +254,8 @@ class Driver:
             others = [name for name in parent.contract.approvers if name != resources.member]
             await self.collector.collect_approvals(parent, others)
         except RefusedError as error:
+            if error.reason is RefusalReason.QUOTA_EXCEEDED:  # It refuses only this run.
+                raise
             message = str(error)[: _MESSAGE_LENGTH_MAX // 2] + PARENT_REFUSAL_SUFFIX
             raise RefusedError(error.reason, error.member, message) from None
         finally:
