@@ -26,7 +26,13 @@ from consentry.wire.views import WaitReason
 _ADMISSION_TOPIC = "quota"
 _RELEASE_PREFIX = "release/"
 _PAGE_SIZE = 250
+_PERMIT_SECONDS = 0.15
+_OFFER_SECONDS = 0.05
 _WAITING_COUNT_MAX = 10_000  # Per requester. A run that is not notified still polls.
+
+
+class RunningQuotaError(OverloadedError):
+    pass
 
 
 def is_scheduled(contract: Contract) -> bool:
@@ -78,6 +84,7 @@ class Quotas:
         self._proposals = _SlidingSums(3600.0)
         self._released_bytes = _SlidingSums(86400.0)
         self._loading: asyncio.Task[None] | None = None
+        self._notifier: asyncio.Task[None] | None = None
         self._is_listening = False
         self._waiting_ids: defaultdict[str, dict[str, None]] = defaultdict(dict)  # By requester
 
@@ -120,10 +127,18 @@ class Quotas:
             waiting_ids[entry.contract_id] = None
         return "quota"
 
+    async def wait_for_other_permits(self) -> None:
+        """Call this before a quota fails an attempt.
+
+        The holder cannot return a permit that is still in flight when its attempt ends. That permit
+        would occupy a slot at its issuer until the sweep.
+        """
+        await asyncio.sleep(_PERMIT_SECONDS)
+
     def check_running_count(self, requester: str, run_id: str) -> None:
         """The caller indexes the run's execution permit without yielding to the event loop."""
         if self._count_free_slots(requester, run_id) <= 0:
-            raise OverloadedError(f"{requester} is at its quota of max_running")
+            raise RunningQuotaError(f"{requester} is at its quota of max_running")
 
     def _find_quota(self, requester: str) -> Quota | None:
         return find_quota(self._policies.get_known_policy().policy.quotas, requester)
@@ -142,7 +157,7 @@ class Quotas:
             self._is_listening = True
             ledger.add_listener(f"{_ADMISSION_TOPIC}/", self._observe_admission)
             ledger.add_listener(CLOSED_PREFIX + _RELEASE_PREFIX, self._observe_closure)
-            ledger.add_listener(f"{CLOSED_PREFIX}permit/", self._schedule_notifications)
+            ledger.add_listener(f"{CLOSED_PREFIX}permit/", self._start_notifications)
         now = self._resources.environment.get_time()
         cursor = now - self._proposals.seconds, ""
         async for page in self._resources.iter_pages(_ADMISSION_TOPIC, cursor=cursor):
@@ -172,14 +187,20 @@ class Quotas:
             byte_count = decode(closure.value, ReleaseClosure).byte_count
             self._released_bytes.add_amount(get_requester(release.run_id), closure, byte_count)
 
-    def _schedule_notifications(self, _: Record) -> None:
-        if any(self._waiting_ids.values()):  # After the index has removed the permit
-            asyncio.get_running_loop().call_soon(self._notify_waiting)
+    def _start_notifications(self, _: Record) -> None:
+        if any(self._waiting_ids.values()) and (self._notifier is None or self._notifier.done()):
+            self._notifier = self._resources.tasks.start(self._notify_waiting())
 
-    def _notify_waiting(self) -> None:
-        for requester, waiting_ids in self._waiting_ids.items():
-            count = max(self._count_free_slots(requester), 0) if waiting_ids else 0
-            if contract_ids := list(islice(waiting_ids, count)):
-                notify_requester(self._resources, requester, contract_ids)
-                for contract_id in contract_ids:
-                    del waiting_ids[contract_id]
+    async def _notify_waiting(self) -> None:
+        """Offer each free slot to one run after another, since a run may wait elsewhere too."""
+        while any(list(map(self._offer_slots, self._waiting_ids))):
+            await asyncio.sleep(_OFFER_SECONDS)
+
+    def _offer_slots(self, requester: str) -> bool:
+        waiting_ids = self._waiting_ids[requester]
+        count = max(self._count_free_slots(requester), 0) if waiting_ids else 0
+        if contract_ids := list(islice(waiting_ids, count)):
+            notify_requester(self._resources, requester, contract_ids)
+            for contract_id in contract_ids:
+                del waiting_ids[contract_id]
+        return bool(contract_ids)

@@ -222,6 +222,8 @@ class Driver:
                 return reply.result
             self.progress.waiting_for = dict.fromkeys(reply.waiting_for, reply.wait_reason)
             self.progress.queue_entry.release()
+            if reply.wait_reason == "quota":  # That member delays the next request instead.
+                backoff = Backoff(self._resources.environment.random)
             await backoff.sleep()
             # Approvals are asked for again after a stall, since a revocation may be its cause.
             await collector.collect_own_approval(entry)

@@ -111,7 +111,7 @@ def review_format(request, monkeypatch):
     if request.param == "without_scopes":
         monkeypatch.setattr(
             "consentry.consent.approval.approvals.ReviewRecord",
-            lambda message, expires_at, _: ReviewRecord(message, expires_at),
+            lambda message, expires_at, *_: ReviewRecord(message, expires_at),
         )
 
 

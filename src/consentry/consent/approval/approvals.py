@@ -3,7 +3,7 @@
 import asyncio
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 
 from msgspec.structs import replace
 
@@ -32,7 +32,7 @@ from consentry.consent.messages import (
 )
 from consentry.consent.outbox import create_notifications
 from consentry.consent.permits.issuer import Permits, PermitWrite
-from consentry.consent.quotas import Quotas
+from consentry.consent.quotas import Quotas, RunningQuotaError
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources import Resources
 from consentry.consent.scopes import get_review_prefix, summarize_review
@@ -141,7 +141,8 @@ class Approvals:
             # The record authorizes nothing, and `grant_permit` checks the chosen decision and pin.
             if attempt.escrow in proposal.escrows:
                 snapshot_ids = pin.snapshots.values()
-                writes.append(self._permits.start_write(entry, attempt, proposal, snapshot_ids))
+                with suppress(RunningQuotaError):  # `grant_permit` checks the quota again.
+                    writes.append(self._permits.start_write(entry, attempt, proposal, snapshot_ids))
 
         async with self._admit_proposal(signed.member):
             entry = await self._accept_contract(signed, signed.member)
@@ -151,6 +152,7 @@ class Approvals:
                 entry, proposal, start_permit_write
             )
         if isinstance(approval, str):
+            await self._quotas.wait_for_other_permits()
             raise ConflictError(f"{self._resources.member} has not approved the run yet")
         grant = await self._permits.grant_permit(peer, request, *writes)
         return replace(grant, approval=self._create_reply(approval))

@@ -11,7 +11,7 @@ from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.messages import PermitGrant, RequestPermit, ReturnPermits
 from consentry.consent.permits.open_permits import PERMIT_GROUP, OpenPermitIndex, get_permit_key
 from consentry.consent.permits.step_keys import create_key_shares
-from consentry.consent.quotas import Quotas
+from consentry.consent.quotas import Quotas, RunningQuotaError
 from consentry.consent.resources import Resources
 from consentry.ir.plan import Plan
 from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record
@@ -141,7 +141,11 @@ class Permits:
                     raise
                 continue
             if write is None or write.guarded != guarded:
-                write = self._start_append(entry, guarded)
+                try:
+                    write = self._start_append(entry, guarded)
+                except RunningQuotaError:
+                    await self._quotas.wait_for_other_permits()
+                    raise
             if not (refusals := await write.refusals):
                 break
             if CLOSED_PREFIX + get_permit_key(permit.attempt_id, permit.variant) in refusals:
