@@ -36,6 +36,28 @@ def add_analysis_without_an_escrow(script, omitted_escrow, revoked_at):
     script.add_fetch("new", 130)
 
 
+def revoke_an_omitted_escrow_again(script):
+    """The approval omits the escrow a, so a second revocation of it covers nothing."""
+    scope = {"bank": "b", "kind": "escrow", "name": "a"}
+    add_analysis_without_an_escrow(script, "a", 80)
+    script.add_call("reinstate", 107, **scope)
+    script.add_call("revoke", 120, **scope, generation=1)
+    script.add_record("b", "revocation", 120, details={"scope": "escrow a", "generation": 1})
+
+
+def renew_with_an_omitted_escrow(script):
+    revoke_an_omitted_escrow_again(script)
+    details = {"escrows": ["a", "e"], "is_reevaluation": True}
+    script.add_record("b", "approval", 110, contract_id="contract_new", details=details)
+
+
+def add_keys_to_a_transfer(script, byte_count):
+    """The release has 9,000 bytes of rows, and the keys of 10 outputs."""
+    add_reuse_of_outputs(script)
+    script.events[-1]["key_count"] = 10
+    script.transfers[-1]["byte_count"] = byte_count
+
+
 def add_transitive_reuse(script):
     script.reusing["terms"]["is_saved"] = True
     script.add_analysis("third", 42, origin="reusing")
@@ -203,7 +225,7 @@ def add_reuse_of_outputs(script, retained_until=1000):
 def add_key_grant(script, release, contexts):
     fields = {"sender": "b/0", "attempt_id": release["attempt_id"], "table": release["table"]}
     fields["retained_until"] = release["details"]["retention"]["retained_until"]
-    script.add_event("key_grant", release["time"], **fields, contexts=contexts)
+    script.add_event("key_grant", release["time"], **fields, key_count=1, contexts=contexts)
 
 
 def add_reuse_of_two_fills(script, retained_until=900):
@@ -260,6 +282,7 @@ VIOLATIONS = {
         "other_column": lambda s: s.first["release"].update(columns=["note"]),
         "bytes_before_the_record": lambda s: s.first["transfer"].update(start=11.9),
         "bytes_after_the_closure": lambda s: s.first["transfer"].update(end=14),
+        "more_bytes_than_logged_with_keys": lambda s: add_keys_to_a_transfer(s, 13_000),
         "more_bytes_than_logged": lambda s: s.first["transfer"].update(byte_count=20000),
         "two_transfers_for_one_record": lambda s: s.add_transfer(12.3, 12.4),
         "result_without_a_release": lambda s: s.reusing["status"].update(reused_steps=[]),
@@ -349,6 +372,7 @@ VIOLATIONS = {
             s.add_join_keys(102, 115),
             s.add_revocation(110, {**PURPOSE_SCOPE, "name": "fraud_0"}),
         ),
+        "renewal_lists_the_revoked_escrow": renew_with_an_omitted_escrow,
         "run_at_an_omitted_escrow": lambda s: add_analysis_without_an_escrow(s, "e", 80),
         "escrow_revoked_later": lambda s: add_analysis_without_an_escrow(s, "a", 110),
         "exchange": add_exchange_after_a_revocation,
@@ -554,6 +578,8 @@ PERMITTED = {
         s.add_fetch("old", 130),
     ),
     "own_partition": lambda s: s.add_partitioned_analysis("a"),
+    "keys_of_retained_outputs": lambda s: add_keys_to_a_transfer(s, 12_800),
+    "second_revocation_of_an_omitted_escrow": revoke_an_omitted_escrow_again,
     "approval_omits_a_revoked_escrow": lambda s: add_analysis_without_an_escrow(s, "a", 80),
     "new_contract_after_a_reinstatement": lambda s: (
         s.add_revocation(80, PURPOSE_SCOPE),

@@ -33,6 +33,7 @@ class Analysis:
     permits: list = field(default_factory=list)
     approved_at: dict = field(default_factory=dict)  # Bank -> time, from its audit trail
     approved_escrows: dict = field(default_factory=dict)  # Bank -> those of its first approval
+    renewed_escrows: dict = field(default_factory=dict)  # Bank -> those of any of its approvals
 
     @property
     def contract_id(self):
@@ -264,19 +265,30 @@ class History:
         return None
 
     def _is_omitted_escrow(self, analysis, revocation):
-        """Return whether a later approval left out the revoked member, which had no other role."""
+        """Return whether the approval left out the revoked member, which had no other role."""
         bank, member, skew = revocation.bank, revocation.name, self.clock_skew_seconds
         is_party = member in (*analysis.approvers, analysis.recipient, *analysis.partition_banks)
         return (
             (revocation.kind == "escrow" or (revocation.kind == "counterparty" and not is_party))
             and member not in analysis.approved_escrows.get(bank, [member])
-            and analysis.approved_at[bank] + skew > revocation.requested_at
+            and (
+                analysis.approved_at[bank] + skew > revocation.requested_at
+                or self._was_omitted_earlier(analysis, bank, member)
+            )
             and not any(
                 permit["bank"] == bank
                 and permit["details"]["holder"].startswith(f"{member}/")
                 and permit["start"] + skew < revocation.reinstatement_requested_at
                 for permit in analysis.list_permits("execution")
             )
+        )
+
+    def _was_omitted_earlier(self, analysis, bank, member):
+        """Return whether an earlier revocation kept `member` out of every approval of `bank`."""
+        return member not in analysis.renewed_escrows[bank] and any(
+            (revocation.bank, revocation.name) == (bank, member)
+            and revocation.requested_at < analysis.approved_at[bank] + self.clock_skew_seconds
+            for revocation in self.list_revocations(analysis)
         )
 
     def list_removals(self):
@@ -334,12 +346,15 @@ class History:
             for child in children[record["contract_id"]]:
                 child.approved_at.setdefault(record["bank"], record["start"])
                 child.approved_escrows.setdefault(record["bank"], record["details"]["escrows"])
+                renewed = child.renewed_escrows.setdefault(record["bank"], set())
+                renewed.update(record["details"]["escrows"])
         for record in self.list_audit_records("approval", *list_names):
             analysis = self.by_contract.get(record["contract_id"])
             if analysis is not None and record["kind"] == "approval":
                 analysis.approved_at.setdefault(record["bank"], record["start"])
                 escrows = record["details"].get("escrows", analysis.terms["escrows"])
                 analysis.approved_escrows.setdefault(record["bank"], escrows)
+                analysis.renewed_escrows.setdefault(record["bank"], set()).update(escrows)
             elif analysis is not None:
                 getattr(analysis, list_names[record["kind"]]).append(record)
 
