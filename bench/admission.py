@@ -20,6 +20,7 @@ import consentry
 from bench.report import format_report, summarize_seconds
 from consentry.client.asynchronous import AsyncClient
 from consentry.devtools.alliance import LocalAlliance
+from consentry.devtools.processes import get_cpu_seconds
 
 _OWNERS = ["bank_01", "bank_02", "bank_03"]
 _SQL = """
@@ -49,7 +50,7 @@ def create_contract(purpose: str = "fraud") -> dict[str, Any]:
 
 
 @asynccontextmanager
-async def open_clients() -> AsyncIterator[dict[str, AsyncClient]]:
+async def open_clients() -> AsyncIterator[tuple[Path, dict[str, AsyncClient]]]:
     """Start 4 banks of 3 nodes. `colleague` is at bank_02, and the officers are at bank_01."""
     limits: dict[str, Any] = {"node_memory_bytes": 512 << 20, "node_thread_count": 2}
     async with AsyncExitStack() as stack:
@@ -72,7 +73,7 @@ async def open_clients() -> AsyncIterator[dict[str, AsyncClient]]:
         clients = {name: consentry.connect_async(path) for name, path in paths.items()}
         for client in clients.values():
             stack.push_async_callback(client.close)
-        yield clients
+        yield alliance.directory, clients
 
 
 async def run_analysis(client: AsyncClient) -> None:
@@ -114,22 +115,36 @@ async def measure_capacity(clients: list[AsyncClient], seconds: float) -> float:
     return sum(counts) / (time.monotonic() - started_at)
 
 
+async def count_busy_cores(directory: Path, seconds: float) -> dict[str, float]:
+    """Return the mean cores that the alliance and the clients use in the next `seconds`."""
+    node_seconds, client_seconds = get_cpu_seconds(directory), time.process_time()
+    await asyncio.sleep(seconds)
+    return {
+        "nodes": (get_cpu_seconds(directory) - node_seconds) / seconds,
+        "clients": (time.process_time() - client_seconds) / seconds,
+    }
+
+
 def summarize_operations(seconds: list[float]) -> dict[str, Any]:
     successes = list(filter(math.isfinite, seconds))
     return {**summarize_seconds(successes), "failed": len(seconds) - len(successes)}
 
 
 async def run_overload(seconds: float) -> dict[str, Any]:
-    async with open_clients() as clients:
+    async with open_clients() as (directory, clients):
         sources, delivery_times = [clients["bank_01"], clients["bank_02"]], []
         await measure_capacity(sources, 5)
-        capacity = await measure_capacity(sources, 15)
+        measure_cores = partial(count_busy_cores, directory)
+        capacity, capacity_cores = await asyncio.gather(
+            measure_capacity(sources, 15), measure_cores(15)
+        )
 
         async def run_and_record(client: AsyncClient) -> None:
             await run_analysis(client)
             delivery_times.append(time.monotonic())
 
         end_time = time.monotonic() + seconds
+        goodput_cores = asyncio.create_task(measure_cores(seconds))
         rates = {"bank_01": capacity, "bank_02": capacity, "colleague": 0.5, "bank_03": 0.5}
         durations = await asyncio.gather(
             *(
@@ -139,11 +154,12 @@ async def run_overload(seconds: float) -> dict[str, Any]:
         )
         goodput = sum(item < end_time for item in delivery_times) / seconds
         report = dict(zip(rates, map(summarize_operations, durations), strict=True))
-        return {"capacity": capacity, "goodput": goodput, **report}
+        cores = {"capacity_cores": capacity_cores, "goodput_cores": await goodput_cores}
+        return {"capacity": capacity, "goodput": goodput, **cores, **report}
 
 
 async def run_backlog(run_count: int) -> dict[str, Any]:
-    async with open_clients() as clients:
+    async with open_clients() as (_, clients):
         officer, analyst = clients["officer"], clients["bank_02"]
 
         async def apply_policy(*purposes: str) -> None:

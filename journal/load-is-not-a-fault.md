@@ -58,8 +58,6 @@ Without a fault it took 0.5 s.
 
 ## Not solved
 
-- If an escrow node loses its data path, each driver's first run there takes 3.1 s. It took over 15 s, since many stalled paths counted as
-  load. They now do so only while some path delivers.
-- Faults at one gateway after another, a few seconds apart, cost up to 5 s each, probably because timeouts triple with each recent silence.
+- A lost data path and faults at one gateway after another took 3 to 5 s, until [a later change](cost-of-waiting.md#faults).
 - A run that waits at its owners still holds its permits and streams, which cost heartbeats and sweeps.
 - The supervisor still checks each job and stream every 50 ms.

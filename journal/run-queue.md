@@ -36,9 +36,14 @@ The rejected options were not built, apart from the first two, which the window 
 
 Under overload the clients use half a core instead of a fifth, which explains a part of the loss.
 
+Three later runs, at a load average of 75 to 170, gave 151%, 66% and 150% (the last for 90 s), and no light user failed. Other processes changed the available
+cores between the two phases, so these decide nothing. The benchmark now prints the cores that each phase used. In the last run, the nodes delivered 8.7 analyses
+per CPU-second in the closed loop and 9.1 under overload, but the offered rate was then only 1.3 times the goodput.
+
 | `backlog`, slowest | Same analyst | Another bank | Inbox | Revocation | All 2,000 runs |
 |---|--:|--:|--:|--:|--:|
 | Before | 22 s | 7.1 s | Failed | Not measured | 39 s |
 | After | 0.6 s | 0.6 s | 0.2 s | 0.2 s | 36 s |
+| Later, at a load average of 75 | 0.7 s | 0.6 s | 0.4 s | 0.4 s | 47 s |
 
 The inbox took 12 s with the queue alone. It described, one at a time, each contract that had been decided since its listing, and now skips those.
