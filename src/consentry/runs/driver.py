@@ -241,6 +241,8 @@ class Driver:
         while (seconds := (get_window_end(entry.contract) or 0) - environment.get_time()) > 0:
             self.progress.waiting_for = {resources.member: "window"}
             await asyncio.sleep(min(seconds + 0.001, 60.0))
+            # Like the runs of later windows, it is new at its window's end, and in no backlog.
+            self.progress.queue_entry = QueueEntry(self._queue, self.run.user, is_resumed=False)
 
     async def _collect_parent_approvals(self, entry: SignedContract) -> None:
         resources, own_collector = self._resources, self.collector

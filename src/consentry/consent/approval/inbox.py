@@ -1,9 +1,10 @@
 """Filters and groups the open reviews. It reads no contract, so it is fast with thousands."""
 
 import asyncio
+import sys
 from collections import defaultdict
 from collections.abc import AsyncIterator
-from functools import cache
+from functools import cache, lru_cache
 
 from msgspec import Struct
 
@@ -14,10 +15,13 @@ from consentry.consent.resources import Resources
 from consentry.consent.scopes import summarize_review
 from consentry.ledger.interface import Record
 from consentry.model.encoding import decode
-from consentry.wire.records import ReviewRecord, ReviewSummary, ScopeGeneration, get_sequence_key
+from consentry.wire.records import ReviewRecord, ReviewSummary, get_sequence_key
 from consentry.wire.views import PendingField, PendingGroup
 
 _REVIEWS_PER_STEP = 500  # Between two yields to the event loop
+# Each replica would send all its open reviews. A longer inbox may lack the latest for a moment.
+_MAJORITY_READ_COUNT_MAX = 1000
+_CACHED_REVIEW_COUNT = 20_000  # About 30 MB
 
 
 class PendingFilter(Struct, frozen=True):
@@ -33,6 +37,15 @@ class PendingFilter(Struct, frozen=True):
         )
 
 
+@lru_cache(maxsize=_CACHED_REVIEW_COUNT)
+def _decode_review(record: Record) -> tuple[float, ReviewSummary | None, tuple[str, ...]]:
+    """Return its expiry and summary, and the keys of the records that would end it."""
+    review = decode(record.value, ReviewRecord)
+    decision_key = get_sequence_key(get_decision_prefix(record.key.split("/")[1]), 0)
+    revocation_keys = (sys.intern(item.revocation_key) for item in review.scopes)
+    return review.expires_at, review.summary, (decision_key, *revocation_keys)
+
+
 class Inbox:
     def __init__(self, resources: Resources, contracts: Contracts) -> None:
         self._resources = resources
@@ -44,30 +57,30 @@ class Inbox:
         """Yield the time, id and summary of each contract that is pending by the local replica."""
         ledger, now = self._resources.ledger, self._resources.environment.get_time()
         records: dict[str, Record] = {}
-        for record in await ledger.list_open(REVIEW_GROUP):
+        open_records = ledger.list_open_local(REVIEW_GROUP)
+        if len(open_records) <= _MAJORITY_READ_COUNT_MAX:
+            open_records = await ledger.list_open(REVIEW_GROUP)
+        for record in open_records:
             contract_id = record.key.split("/")[1]
             if record.time <= records.setdefault(contract_id, record).time:
                 records[contract_id] = record
         positions = sorted((record.time, contract_id) for contract_id, record in records.items())
 
-        @cache
-        def is_revoked(scope: ScopeGeneration) -> bool:
-            return ledger.get_local(scope.revocation_key) is not None
+        has_record = cache(lambda key: ledger.get_local(key) is not None)
 
         for index, (time, contract_id) in enumerate(positions):
             if index % _REVIEWS_PER_STEP == 0:
                 await asyncio.sleep(0)
             if cursor is not None and (time, contract_id) <= cursor:
                 continue
-            review = decode(records[contract_id].value, ReviewRecord)
-            summary = review.summary or summarize_review(
+            expires_at, summary, ending_keys = _decode_review(records[contract_id])
+            summary = summary or summarize_review(
                 (await self._contracts.get_contract(contract_id)).contract
             )
             if (
                 selection.matches_summary(summary)
-                and now < review.expires_at
-                and not any(map(is_revoked, review.scopes))
-                and not ledger.get_local(get_sequence_key(get_decision_prefix(contract_id), 0))
+                and now < expires_at
+                and not any(map(has_record, ending_keys))
             ):
                 yield time, contract_id, summary
 
