@@ -38,7 +38,8 @@ Under overload the clients use half a core instead of a fifth, which explains a 
 
 Three later runs, at a load average of 75 to 170, gave 151%, 66% and 150% (the last for 90 s), and no light user failed. Other processes changed the available
 cores between the two phases, so these decide nothing. The benchmark now prints the cores that each phase used. In the last run, the nodes delivered 8.7 analyses
-per CPU-second in the closed loop and 9.1 under overload, but the offered rate was then only 1.3 times the goodput.
+per CPU-second in the closed loop and 9.1 under overload, but the offered rate was then only 1.3 times the goodput. A fourth run, of 180 s, gave 123%,
+and 10.0 against 9.2 analyses per CPU-second (91%), at 1.6 times the goodput.
 
 | `backlog`, slowest | Same analyst | Another bank | Inbox | Revocation | All 2,000 runs |
 |---|--:|--:|--:|--:|--:|
