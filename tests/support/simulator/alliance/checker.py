@@ -8,6 +8,7 @@ from consentry.consent.messages import (
     RequestApproval,
     RequestKey,
     RequestPermit,
+    SnapshotComparison,
 )
 from consentry.escrow.messages import ExecuteRun, ResultChunk
 from consentry.model.encoding import decode
@@ -56,8 +57,10 @@ class Checker:
         world.network.request_observers.append(self._observe_request)
         world.network.response_observers.append(self._observe_chunk_response)
         world.network.response_observers.append(self._observe_outcome)
+        world.network.response_observers.append(self._observe_comparison)
         world.network.response_observers.append(self._observe_request_key)
         world.network.departure_observers.append(self._observe_outcome_departure)
+        world.network.departure_observers.append(self._observe_comparison_departure)
         world.network.departure_observers.append(self._observe_chunk_departure)
 
     def observe_signature(self, signed, document):
@@ -200,6 +203,30 @@ class Checker:
         if isinstance(response, PreconditionOutcome):
             attempt, flow = request.permit_set.attempt, f"a precondition's outcome of {callee}"
             self._check_unrevoked(attempt.contract_id, caller.member, flow, {})
+
+    def _observe_comparison(self, caller, callee, request, response):
+        if not isinstance(response, SnapshotComparison):
+            return
+        attempt, flow = request.permit_set.attempt, f"a snapshot comparison of {callee}"
+        self._world.counts["snapshot comparisons"] += 1
+        start_step = self._check_permits(attempt, caller, flow)
+        self._check_approved(attempt.contract_id, caller.member, start_step, flow)
+        is_aggregate = attempt.attempt_id in self._aggregate_attempt_ids
+        self._require(not is_aggregate, "P1", f"{flow} despite a min_group_size")
+        for _ in request.snapshots:
+            self._check_logged(callee.member, attempt.attempt_id, flow)
+
+    def _observe_comparison_departure(self, caller, callee, request, response):
+        if not isinstance(response, SnapshotComparison):
+            return
+        attempt, flow = request.permit_set.attempt, f"a snapshot comparison of {callee}"
+        self._check_unrevoked(attempt.contract_id, caller.member, flow, {})
+        pins = self._pins.get((attempt.contract_id, attempt.run_id, callee.member), {})
+        for table, _ in request.snapshots:
+            self._require(table in pins, "P1", f"{flow} reads the unpinned table {table}")
+            purge_step = self.purge_steps.get((callee.member, pins[table]), NEVER)
+            is_unpurged = self._loop.step_count < purge_step
+            self._require(is_unpurged, "purge", f"{flow} follows the purge of {pins[table]}")
 
     def observe_own_keys(self, slices):
         is_complete = is_exact_cover(slices, slices[0].snapshot_id)
@@ -430,5 +457,8 @@ class Checker:
         self._require(set(actual) == expected_keys, "P4", f"{flow} reads {sorted(actual)}")
         for (owner, table), slices in actual.items():
             pinned = self._pins.get((derived.contract_id, derived.run_id, owner), {}).get(table)
-            is_allowed = is_exact_cover(slices, pinned) or owner == self.dishonest_member
+            read_id = slices[0].snapshot_id  # A saved step can be from an earlier snapshot.
+            is_pinned = pinned and self._world.storages[owner].has_same_fragments(read_id, pinned)
+            is_complete = is_pinned and is_exact_cover(slices, read_id)
+            is_allowed = is_complete or owner == self.dishonest_member
             self._require(is_allowed, "P4", f"{flow} reads {slices}, not all of {pinned}")

@@ -323,6 +323,11 @@ class FakeEngine:
             scan, estimate=ScanEstimate((1,) * len(scan.parts), 1 << 30, part_bytes)
         )
 
+    async def count_rows(self, scan):
+        """Each part has one row that passes the row filter."""
+        await self._machine.world.sleep_in_worker()
+        return len(scan.parts)
+
     async def collect_own_keys(self, scan, keys_sql, target_bytes):
         world = self._machine.world
         await world.sleep_in_worker()

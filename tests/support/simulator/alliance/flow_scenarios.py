@@ -139,7 +139,7 @@ async def revoke_keys_without_holder(seed):
         workload.start(workload.run_analysis(workload.create_key_draft(approvers=approvers), 0))
 
 
-async def _require_group_size(world):
+async def require_group_size(world):
     rule = {"name": RULE_NAME, "when": "true", "action": "approve", "allow_join_keys": True}
     rules = [{**rule, "conditions": {"min_group_size": 2}}]
     policy = parse_policy({"trusted_escrows": ["*"], "rules": rules})
@@ -152,7 +152,7 @@ async def share_keys(seed):
     async with start_workload(seed, OWNERS) as workload:
         world, workload.may_reject = workload.world, False
         if seed % 3 == 0:
-            await _require_group_size(world)
+            await require_group_size(world)
         world.network.faults.loss_probability = 0.02
         await workload.run_analysis(workload.create_key_draft())
         world.network.faults.loss_probability = 0.0
@@ -175,7 +175,7 @@ async def join_within_owners(seed):
         world.storages[OWNERS[0]].part_count = 3
         world.checker.has_foreign_reference = case == 1
         if case in (2, 3):
-            await (_require_group_size if case == 2 else _limit_columns)(world)
+            await (require_group_size if case == 2 else _limit_columns)(world)
         if case == 5:
             revoke_at(workload, ["send", "batch"], count=workload.random.randint(2, 8))
         world.network.faults.loss_probability = 0.02

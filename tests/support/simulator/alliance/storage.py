@@ -1,12 +1,26 @@
 """`BlobStore` and `Tables` fakes, which are available while the real ones would be."""
 
 from contextlib import nullcontext
+from dataclasses import dataclass
+
+from msgspec.structs import replace
 
 from consentry.model.errors import NotFoundError, UnavailableError
 from consentry.model.part_files import PartFile
 from consentry.wire.storage import TableInfo
 from tests.support.simulator.alliance.data import TABLES, Slice
 from tests.support.simulator.alliance.planner import COLUMNS
+
+
+@dataclass(frozen=True)
+class Load:
+    mode: str = "replace"
+    passes_filter: bool = True  # False if every contract's row filter rejects all its rows
+    time: float = 0.0
+
+    @property
+    def is_filtered_append(self):
+        return self.mode == "append" and not self.passes_filter
 
 
 class MemberStorage:
@@ -19,6 +33,27 @@ class MemberStorage:
         self.complete_through = None  # Of every table
         self.blob_holders = {}
         self.deleted_blob_ids = set()
+        self._loads = {}  # By the id of the snapshot that it created. The default is `Load()`.
+
+    def add_load(self, table, load):
+        self.snapshot_numbers[table] += 1
+        self._loads[f"{table}.{self.snapshot_numbers[table]}"] = load
+
+    def list_loads(self, earlier_id, later_id):
+        """Return the loads after `earlier_id`, up to and including `later_id`."""
+        table, first = _parse_snapshot_id(earlier_id)
+        numbers = range(first + 1, _parse_snapshot_id(later_id)[1] + 1)
+        return [self._loads.get(f"{table}.{number}", Load()) for number in numbers]
+
+    def has_same_fragments(self, earlier_id, later_id):
+        loads = self.list_loads(earlier_id, later_id)
+        is_extended = bool(loads) and all(load.is_filtered_append for load in loads)
+        return is_extended or earlier_id == later_id
+
+
+def _parse_snapshot_id(snapshot_id):
+    table, _, number = snapshot_id.partition(".")
+    return table, int(number)
 
 
 class FakeStorage:
@@ -66,9 +101,19 @@ class FakeStorage:
         paths = (Slice(member, table, snapshot_id, index, count).path for index in range(count))
         return tuple(PartFile(path, path, 0, b"") for path in paths)
 
-    async def find_tails(self, earlier_id, later_id):
-        """Every simulated load replaces its table."""
+    async def find_predecessor(self, table, earlier_id):
         await self._reach_majority()
+        loads = self._storage.list_loads(earlier_id, table.snapshot_id)
+        is_edited = any(load.mode == "replace" for load in loads)
+        return None if is_edited else replace(table, snapshot_id=earlier_id)
+
+    async def find_tails(self, earlier_id, later_id):
+        """The later tail has one part for each append whose rows pass the row filter."""
+        await self._reach_majority()
+        loads = self._storage.list_loads(earlier_id, later_id)
+        if not loads or any(load.mode != "append" for load in loads):
+            return None
+        return (), (await self.get_parts(later_id))[:1] * sum(load.passes_filter for load in loads)
 
     def request_indexes(self, snapshot_id, scan):
         """A simulated part has no rows to index."""

@@ -169,6 +169,7 @@ class Analyst:
         self._member = member
         self._key = world.random.randbytes(8).hex()
         self._loaded = {name: dict(item.snapshot_numbers) for name, item in world.storages.items()}
+        self._created_at = world.loop.now
         self._result_id = self._fetch_refusal = None
         self.is_cancel_requested = False
         self.status = None
@@ -266,9 +267,13 @@ class Analyst:
             "P4",
             "another contract's result",
         )
+        staleness = world.checker.contracts[derived.contract_id].max_staleness_seconds or 0
         for item in derived.slices:
-            is_fresh = (
-                int(item.snapshot_id.partition(".")[2]) >= self._loaded[item.owner][item.table]
+            loaded_id = f"{item.table}.{self._loaded[item.owner][item.table]}"
+            is_fresh = all(
+                load.is_filtered_append
+                or (load.mode != "replace" and load.time > self._created_at - staleness)
+                for load in world.storages[item.owner].list_loads(item.snapshot_id, loaded_id)
             )
             world.require(is_fresh, "P4", f"{item} is older than a load before the submission")
 
