@@ -45,10 +45,16 @@ def revoke_an_omitted_escrow_again(script):
     script.add_record("b", "revocation", 120, details={"scope": "escrow a", "generation": 1})
 
 
-def renew_with_an_omitted_escrow(script):
+def renew_with_an_omitted_escrow(script, renewed_at=110):
     revoke_an_omitted_escrow_again(script)
     details = {"escrows": ["a", "e"], "is_reevaluation": True}
-    script.add_record("b", "approval", 110, contract_id="contract_new", details=details)
+    script.add_record("b", "approval", renewed_at, contract_id="contract_new", details=details)
+
+
+def renew_around_a_second_reinstatement(script, renewed_at):
+    """The second revocation of the escrow a is at 120, and its reinstatement at 125."""
+    renew_with_an_omitted_escrow(script, renewed_at)
+    script.add_call("reinstate", 125, bank="b", kind="escrow", name="a", generation=2)
 
 
 def add_keys_to_a_transfer(script, byte_count):
@@ -373,6 +379,8 @@ VIOLATIONS = {
             s.add_revocation(110, {**PURPOSE_SCOPE, "name": "fraud_0"}),
         ),
         "renewal_lists_the_revoked_escrow": renew_with_an_omitted_escrow,
+        "renewal_before_a_revocation": lambda s: renew_around_a_second_reinstatement(s, 110),
+        "renewal_during_a_revocation": lambda s: renew_around_a_second_reinstatement(s, 123),
         "run_at_an_omitted_escrow": lambda s: add_analysis_without_an_escrow(s, "e", 80),
         "escrow_revoked_later": lambda s: add_analysis_without_an_escrow(s, "a", 110),
         "exchange": add_exchange_after_a_revocation,
@@ -580,6 +588,7 @@ PERMITTED = {
     "own_partition": lambda s: s.add_partitioned_analysis("a"),
     "keys_of_retained_outputs": lambda s: add_keys_to_a_transfer(s, 12_800),
     "second_revocation_of_an_omitted_escrow": revoke_an_omitted_escrow_again,
+    "renewal_adds_a_reinstated_escrow": lambda s: renew_around_a_second_reinstatement(s, 128),
     "approval_omits_a_revoked_escrow": lambda s: add_analysis_without_an_escrow(s, "a", 80),
     "new_contract_after_a_reinstatement": lambda s: (
         s.add_revocation(80, PURPOSE_SCOPE),

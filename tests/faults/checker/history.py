@@ -33,7 +33,7 @@ class Analysis:
     permits: list = field(default_factory=list)
     approved_at: dict = field(default_factory=dict)  # Bank -> time, from its audit trail
     approved_escrows: dict = field(default_factory=dict)  # Bank -> those of its first approval
-    renewed_escrows: dict = field(default_factory=dict)  # Bank -> those of any of its approvals
+    escrow_approved_at: dict = field(default_factory=dict)  # (bank, escrow) -> earliest time
 
     @property
     def contract_id(self):
@@ -83,6 +83,12 @@ class Analysis:
         times = [status["end"] for status in self.statuses if status["state"] == "ready"]
         times += [fetch["end"] for fetch in self.fetches if has_received_bytes(fetch)]
         return min(times, default=math.inf)
+
+    def add_approval(self, bank, time, escrows):
+        self.approved_at.setdefault(bank, time)
+        self.approved_escrows.setdefault(bank, escrows)
+        for key in ((bank, escrow) for escrow in escrows):
+            self.escrow_approved_at[key] = min(time, self.escrow_approved_at.get(key, math.inf))
 
     def list_complete_fetches(self, is_rerun=False):
         fetches = (fetch for fetch in self.fetches if fetch["outcome"] == "ok")
@@ -273,7 +279,7 @@ class History:
             and member not in analysis.approved_escrows.get(bank, [member])
             and (
                 analysis.approved_at[bank] + skew > revocation.requested_at
-                or self._was_omitted_earlier(analysis, bank, member)
+                or self._was_omitted_earlier(analysis, revocation)
             )
             and not any(
                 permit["bank"] == bank
@@ -283,12 +289,17 @@ class History:
             )
         )
 
-    def _was_omitted_earlier(self, analysis, bank, member):
-        """Return whether an earlier revocation kept `member` out of every approval of `bank`."""
-        return member not in analysis.renewed_escrows[bank] and any(
-            (revocation.bank, revocation.name) == (bank, member)
-            and revocation.requested_at < analysis.approved_at[bank] + self.clock_skew_seconds
-            for revocation in self.list_revocations(analysis)
+    def _was_omitted_earlier(self, analysis, revocation):
+        """Return whether an earlier revocation omitted the member, and no renewal added it.
+
+        A renewal after the reinstatement of `revocation` depends on the scope's next generation.
+        """
+        bank, member, skew = revocation.bank, revocation.name, self.clock_skew_seconds
+        added_at = analysis.escrow_approved_at.get((bank, member), math.inf)
+        return added_at + skew >= revocation.reinstatement_requested_at and any(
+            (earlier.bank, earlier.name) == (bank, member)
+            and earlier.requested_at < analysis.approved_at[bank] + skew
+            for earlier in self.list_revocations(analysis)
         )
 
     def list_removals(self):
@@ -344,17 +355,12 @@ class History:
             children[analysis.terms.get("parent_id")].append(analysis)
         for record in self.list_audit_records("approval"):  # A parent's precede its children's.
             for child in children[record["contract_id"]]:
-                child.approved_at.setdefault(record["bank"], record["start"])
-                child.approved_escrows.setdefault(record["bank"], record["details"]["escrows"])
-                renewed = child.renewed_escrows.setdefault(record["bank"], set())
-                renewed.update(record["details"]["escrows"])
+                child.add_approval(record["bank"], record["start"], record["details"]["escrows"])
         for record in self.list_audit_records("approval", *list_names):
             analysis = self.by_contract.get(record["contract_id"])
             if analysis is not None and record["kind"] == "approval":
-                analysis.approved_at.setdefault(record["bank"], record["start"])
                 escrows = record["details"].get("escrows", analysis.terms["escrows"])
-                analysis.approved_escrows.setdefault(record["bank"], escrows)
-                analysis.renewed_escrows.setdefault(record["bank"], set()).update(escrows)
+                analysis.add_approval(record["bank"], record["start"], escrows)
             elif analysis is not None:
                 getattr(analysis, list_names[record["kind"]]).append(record)
 
