@@ -43,8 +43,13 @@ class History:
         return [fetch for fetch in self.fetches[analysis["key"]] if "digest" in fetch]
 
     def list_origins(self, analysis):
-        keys = self.origins.get(analysis["key"], ())
+        """Return the runs behind the saved steps that `analysis` read, or its attached run."""
+        keys = [*self.origins.get(analysis["key"], ()), analysis.get("origin_key")]
         return [self.analyses[key] for key in keys if key in self.analyses]
+
+    def get_scanning_run(self, analysis):
+        """Return the run that pinned the changing tables behind the result of `analysis`."""
+        return self.analyses.get(analysis.get("origin_key"), analysis)
 
     def get_reinstatement(self, revocation):
         scope = {field: revocation[field] for field in ("bank", "kind", "name")}
@@ -58,7 +63,8 @@ def _select(items, **fields):
 
 
 def _get_approvers(analysis):
-    return {analysis["bank"], *analysis["contract"]["owners"]}
+    contract = analysis["contract"]
+    return {analysis["bank"], *contract["owners"], *contract.get("approvers", ())}
 
 
 def _is_in_scope(analysis, revocation):
@@ -95,7 +101,13 @@ def check_releases(history, analysis):
     for record in releases:
         if record["destination"] not in contract["escrows"]:
             yield f"{record['bank']} released to {record['destination']}, which is not an escrow"
-        if f".{record['table']}" not in contract["sql"] or model.PRIVATE_COLUMN in str(record):
+        approvals = history.list_records("approval", analysis)
+        for bank in _get_approvers(analysis):
+            lists = (item["details"]["escrows"] for item in _select(approvals, bank=bank))
+            if not any(record["destination"] in escrows for escrows in lists):
+                yield f"{record['bank']} released to an escrow that {bank} has not approved"
+        table = record["table"].removeprefix("attached.")
+        if f".{table}" not in contract["sql"] or model.PRIVATE_COLUMN in str(record):
             yield f"{record['bank']} released a table or column that the query does not read"
         if record["details"].get("retention") and not (
             record["bank"] in model.RETAINING_BANKS
@@ -109,6 +121,17 @@ def check_releases(history, analysis):
             yield f"a result was delivered without a release record of {bank}"
 
 
+def _is_omitted_escrow(analysis, revocation, approvals):
+    """Return whether `revocation` names only an escrow that every one of `approvals` leaves out."""
+    name, contract = revocation["name"], analysis["contract"]
+    is_party = name in (*_get_approvers(analysis), *contract.get("recipients", ()))
+    return (
+        (revocation["kind"] == "escrow" or (revocation["kind"] == "counterparty" and not is_party))
+        and bool(approvals)
+        and all(name not in record["details"]["escrows"] for record in approvals)
+    )
+
+
 def check_revocations(history, analysis):
     """P2: nothing is released or delivered after an acknowledgment, also through a saved step."""
     sources = [analysis, *history.list_origins(analysis)]
@@ -120,7 +143,7 @@ def check_revocations(history, analysis):
         is_escrow = revocation["name"] in source["contract"]["escrows"]
         # A later contract can be approved without the revoked escrow.
         limit = revocation if is_escrow else history.get_reinstatement(revocation)
-        if approved_at >= limit["start"]:
+        if approved_at >= limit["start"] or _is_omitted_escrow(source, revocation, approvals):
             continue
         scope = "{bank} revoked {kind}={name}".format(**revocation)
         for fetch in history.list_deliveries(analysis):
@@ -167,11 +190,12 @@ def _has_cause(history, analysis, refusal):
             for source, event in itertools.product(sources, history.calls["revoke"])
         )
     if refusal["reason"] == "input_unavailable":
+        source = history.get_scanning_run(analysis)
         return any(
-            event["bank"] in analysis["contract"]["owners"]
+            event["bank"] in source["contract"]["owners"]
             and event["start"] < refusal["end"]
-            and event["end"] > analysis["start"]
-            for event in _select(history.calls["change"], mode="purge", table=analysis["table"])
+            and event["end"] > source["start"]
+            for event in _select(history.calls["change"], mode="purge", table=source["table"])
         )
     if refusal["reason"] == "rejected":
         return bool(_select(history.calls["reject"], contract_id=analysis["contract_id"]))
@@ -187,7 +211,9 @@ def _is_required(change, analysis):
 
 def check_result(history, analysis, pooled):
     """P4: the outcome is DuckDB's on whole snapshots that have every acknowledged change."""
-    for fetch in history.fetches[analysis["key"]]:
+    fetches, is_attached = history.fetches[analysis["key"]], "origin_key" in analysis
+    analysis = history.get_scanning_run(analysis) | {"is_attached": is_attached}
+    for fetch in fetches:
         if "digest" not in fetch and fetch.get("reason") != "postcondition_failed":
             continue
         candidates = []
@@ -222,7 +248,7 @@ def check_outages(history, analysis):
 
 def check_reuse(history, analysis):
     """A saved step serves only the purposes of its terms, with all approvers of its origin."""
-    for origin in history.list_origins(analysis):
+    for origin in () if "origin_key" in analysis else history.list_origins(analysis):
         if analysis["contract"]["purpose"] not in origin["contract"]["reuse"]["purposes"]:
             yield f"reused {origin['key']} for a purpose outside its terms"
         if not _get_approvers(origin) <= _get_approvers(analysis):
@@ -267,6 +293,7 @@ def count_evidence(history):
         **Counter(f"changes: {event['mode']}" for event in history.calls["change"]),
         "revocations": len(history.list_successes("revoke")),
         "runs of standing contracts": sum("parent_id" in item for item in delivered),
+        "runs with attachments": sum("origin_key" in item for item in delivered),
         "reused steps": sum(map(bool, history.origins.values())),
         "comparisons of snapshots": len(history.list_records("comparison")),
         "key sets": len(history.list_records("join_keys")),

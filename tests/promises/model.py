@@ -46,6 +46,10 @@ QUERIES = {
     "omitted_groups": _GROUPS,
     "waiver": "SELECT region, max(balance) AS largest FROM alliance.balances GROUP BY ALL",
 }
+# Reads a run of the query "rows", a frame with `ATTACHED_REMAINDERS`, and a table that has rows.
+ATTACHING_SQL = """FROM attached.origin WHERE id % 7 IN (FROM attached.remainders)
+    AND EXISTS (SELECT region FROM alliance.accounts)"""
+ATTACHED_REMAINDERS = (1, 2, 4)
 STATIC_TABLES = {
     "accounts": "SELECT account_id, region, tax_id FROM source",
     "watchlist": "SELECT account_id, region AS category FROM source WHERE score < 10",
@@ -117,6 +121,8 @@ class PooledModel:
             sql += f" HAVING n >= {GROUP_SIZE}"
         elif analysis["query"] == "partitioned":
             sql += f" AND payee_bank = '{analysis['bank']}'"
+        elif analysis.get("is_attached"):
+            sql += f" AND id % 7 IN {ATTACHED_REMAINDERS}"
         key = repr((sql, analysis["values"], contract["owners"], versions))
         if key not in self._outcomes:
             self._create_views(table, dict(zip(contract["owners"], versions, strict=True)))

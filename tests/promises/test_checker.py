@@ -25,7 +25,7 @@ def create_events():
         "append": create_call("change", 1, version=1, first_id=10, **load),
         "submit": create_call("submit", 2, contract=contract, **analysis),
         "approve": create_call("approve", 3, **ids),
-        "approval": {"kind": "approval", "time": 3.2, **ids},
+        "approval": {"kind": "approval", "time": 3.2, "details": {"escrows": [ESCROW]}, **ids},
         "permit": {"kind": "permit", "time": 4, "details": {}, **ids},
         "release": {"kind": "release", "time": 5, **release, **ids},
         "delivery": {"kind": "permit", "time": 7, "details": {"recipient": OWNER}, **ids},
@@ -55,6 +55,8 @@ def test_accepts_valid_history():
     ("name", "fields", "expected_text"),
     [
         ("approval", {"time": 6}, "without an earlier approval"),
+        ("approval", {"details": {"escrows": ["bank_03"]}}, "bank_01 has not approved"),
+        ("revoke", {"kind": "escrow", "name": ESCROW, "start": 6, "end": 6.5}, "delivered after"),
         ("permit", {"attempt_id": "other"}, "without an earlier permit"),
         ("approve", {"start": 6}, "before an officer"),
         ("approve", {"call": "reject"}, "although bank_01 rejected"),
@@ -112,3 +114,13 @@ def test_reports_reuse_of_revoked_step_outside_its_terms():
     text = "\n".join(check_events(events))
     assert "delivered after bank_01 revoked contract_id=o" in text
     assert "reused o for a purpose outside its terms" in text
+
+
+def test_reports_result_of_a_revoked_attached_run():
+    events = create_events()
+    events["origin"] = events["submit"] | {"key": "o", "contract_id": "o"}
+    events["submit"]["origin_key"] = "o"
+    events["revoke"] = create_call("revoke", 6, kind="contract_id", name="o")
+    text = "\n".join(check_events(events))
+    assert "P2 k (rows): a result was delivered after bank_01 revoked contract_id=o" in text
+    assert "P4 k (rows): the outcome" in text  # It lacks the filter by the frame.

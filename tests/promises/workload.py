@@ -10,6 +10,7 @@ from random import Random
 
 import duckdb
 import msgspec
+import pyarrow
 
 import consentry
 from consentry.model.errors import UnavailableError
@@ -72,6 +73,7 @@ class Workload:
     def run_load(self, seed, duration_seconds, analyst_count, has_faults):
         actors = [(self._run_analysis, 0.1)] * analyst_count
         actors += [(self._repeat_calls, 0.5), (self._start_child, 1), (self._revoke_scope, 4)]
+        actors += [(self._attach_run, 1)]
         actors += [(self._change_payments, 3, bank) for bank in BANKS]
         actors += [(self._review_contracts, 0.7, bank) for bank in BANKS]
         actors += [(self._inject_fault, 4)] * has_faults
@@ -166,6 +168,24 @@ class Workload:
             if self._submit(child):
                 self._fetch(child)
 
+    def _attach_run(self, random):
+        """Filter the result of a recent run by a frame, at the same escrow."""
+        recent = (item for item in self._analyses[-60:] if len(item["contract"]["escrows"]) == 1)
+        if origins := [item for item in recent if item["query"] == "rows"]:
+            origin = random.choice(origins)
+            contract = {field: origin["contract"][field] for field in ("purpose", "escrows")}
+            contract |= {"owners": [random.choice(BANKS)], "sql": model.ATTACHING_SQL}
+            analysis = {
+                "bank": origin["bank"],
+                "key": f"key_{next(self._counter)}",
+                "query": "attaching",
+                "table": "accounts",
+                "origin_key": origin["key"],
+                "contract": contract | {"approvers": origin["contract"]["owners"]},
+            }
+            if self._submit(analysis):
+                self._fetch(analysis)
+
     def _submit(self, analysis):
         fields = {name: value for name, value in analysis.items() if name != "run"}
         with self.record_call("submit", **fields) as event:
@@ -173,6 +193,11 @@ class Workload:
             if parent_id := analysis.get("parent_id"):
                 parameters = {"amount": analysis["values"]["amount"]}
                 run = analyst.start_run(parent_id, analysis["key"], parameters=parameters)
+            elif origin_key := analysis.get("origin_key"):
+                [origin] = (item["run"] for item in self._analyses if item["key"] == origin_key)
+                frame = pyarrow.table({"remainder": model.ATTACHED_REMAINDERS})
+                attachments = {"origin": origin, "remainders": frame}
+                run = analyst.submit(analysis["contract"], analysis["key"], attachments=attachments)
             else:
                 run = analyst.submit(analysis["contract"], analysis["key"])
             event |= {"run_id": run.run_id, "contract_id": run.contract_id}
