@@ -46,6 +46,18 @@ verifier refused the plan that the mutated approvers had accepted, so the mutati
 A review suspected that the last task of a staged run kept a segment filter whose source an earlier stage reads, and so skipped rows.
 It did not: only `create_plan` adds filters, and stage and reuse plans are assembled without them. The verifier now rejects such a filter anyway.
 
+## Generated queries
+
+31,500 new seeds gave no wrong row. They ran on several commits, all with the one executor.
+
+| Mode | Queries | Commit | Outcome |
+|---|--:|---|---|
+| In process | 16,000 | `142d5633` | Two had [a wrong column name](bugs/subquery_column_named_after_replaced_call.md). One exceeded the time limit, as DuckDB itself needs minutes for it, and matched without the limit |
+| | 8,000; 5,000 | `92328334`; `8fff7adb` | None differed |
+| Running nodes, every allowed pair | 700; 1,300; 500 | `006b39cd`; `282ec056`; `8fff7adb` | None differed |
+
+The TPC-H half of `make test-memory` passed on `92328334`. So did its 54 reference analyses, with the same rows at 6 banks instead of 40.
+
 ## SQL text
 
 The last planner decision in SQL text was a comment that enabled DuckDB's top-N rewrite, which an author's literal could imitate. It is now
