@@ -28,6 +28,9 @@ Children do not use the shortcut that combines approval and permit, since an own
 | 1 | 3 | Void, because the nodes' source changed during it. It still found two older bugs: a roster removal during an approval request refused the run, and a node with a corrupt archive file exited at every start |
 | 2 | 3 | Saturated, and stopped. Deliveries fell from about 110 to under 10 per 30 s, and had not recovered after 10 minutes |
 | 3 | 5 | Failed after 196 s. 756 windows were delivered and 46 revoked, with no wrong result. 26 runs took over 180 s, all of them first windows: having waited for their window, they counted as a backlog, and starved behind new runs. They now count as new |
+| 4 | 8 | About 330 results a minute for 7 minutes, then none, and stopped without a verdict. Each `iter_runs` call read its next 100 slots every second, and each absent slot was sought in every archive file that names the contract. That took all samples of four profiled nodes. It now reads one slot, and doubles the count while all exist |
+
+No run of 10 minutes has passed yet. The 30 s run of the test suite, which has a few schedules, passes.
 
 ## Quotas
 

@@ -132,12 +132,16 @@ class RunSequences:
             )
         else:
             has_ended = resources.environment.get_time() >= contract.expires_at
-        keys = [get_slot_key(contract_id, slot) for slot in range(start, start + limit)]
-        records = await resources.ledger.read(keys)
-        run_ids = [
-            decode(records[key].value, SlotRecord).run_id
-            for key in takewhile(records.__contains__, keys)
-        ]
+        run_ids: list[str] = []
+        # Few absent keys, since each is sought in every archive file that names the contract.
+        while len(run_ids) < limit:
+            first, count = start + len(run_ids), min(len(run_ids) + 1, limit - len(run_ids))
+            keys = [get_slot_key(contract_id, slot) for slot in range(first, first + count)]
+            records = await resources.ledger.read(keys)
+            present = list(takewhile(records.__contains__, keys))
+            run_ids += (decode(records[key].value, SlotRecord).run_id for key in present)
+            if len(present) < count:
+                break
         is_used_up = contract.schedule is None and start + len(run_ids) >= contract.max_runs
         return RunIds(run_ids, (has_ended or is_used_up) and len(run_ids) < limit)
 
