@@ -29,6 +29,24 @@ def test_trusting_a_revoked_escrow_ends_no_approval():
     run_simulation(run_scenario())
 
 
+@pytest.mark.parametrize("is_renewed", [False, True])
+def test_revocation_covers_an_omitted_escrow_only_after_a_renewal_adds_it(is_renewed):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            officer, scope = workload.officers[OWNERS[0]], Scope("escrow", OWNERS[1])
+            generation = await officer.revoke(scope)
+            draft = workload.create_draft(owners=OWNERS[:1], escrows=(ESCROW, scope.name))
+            analyst = await workload.run_analysis(draft, 0)
+            await officer.reinstate(scope, generation)
+            if is_renewed:
+                await officer.apply_policy(replace(INITIAL_POLICY, max_result_rows=100))
+            assert await analyst.fetch_result(REQUESTER)
+            await officer.revoke(Scope("counterparty", scope.name))
+            assert await analyst.fetch_result(REQUESTER) is not is_renewed
+
+    run_simulation(run_scenario())
+
+
 def test_preview_shows_that_a_revoked_rule_would_end_an_approval():
     async def run_scenario():
         async with start_workload(0) as workload:
