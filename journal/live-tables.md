@@ -54,6 +54,21 @@ fragments. The step must be the older snapshot: a purge of its rows then also co
 One run of `python -m bench.table_appends DIRECTORY --appends 20000`, with three nodes on three cores of a busy machine: 751 bytes of
 SQLite and 769 of archive per append, 1,228 part files, and three restarts of 1.6 s each. 200,000 appends were not measured.
 
+## Reuse under appends
+
+`python -m bench.live_reuse`, three times for 150 s, on three cores of a busy 32-core Xeon. Each of 25 one-node banks appended 100 rows
+1.00 times a second. One analyst alternated between two queries over all banks, and each run asked to save the step. The target was 90%.
+
+| Window | Runs that reused the step | Share | Misses after the first run | Median latency |
+|---|---|--:|---|---|
+| Closed, by a comparison | 54 of 55, 71 of 72, 69 of 70 | 98.5% | None | 0.76, 0.56, 0.61 s |
+| Open, with `max_staleness: 1m` | 52 of 55, 67 of 72, 67 of 70 | 94.4% | 2, 4 and 2, all `inputs_changed` | 0.45, 0.24, 0.28 s |
+
+All 394 results equal those of a run without reuse over the rows of the pinned snapshots. The shares include each first run, which has no step.
+
+An open window misses at least once per `max_staleness`, so 90% needs ten runs in that period. There were 22 to 29. Two of the
+four misses in the second measurement exceed that minimum. Their cause was not examined; each owner judges a pin's age on its own.
+
 ## Not solved
 
 - A purge still reads every snapshot of 65 days, and names each to the escrows.
