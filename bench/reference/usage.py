@@ -11,7 +11,6 @@ from bench.cpu import CpuSample, compute_increases, sample_cpu
 from bench.reference import faults
 from bench.reference.records import UsageSample
 from consentry.devtools.alliance import LocalAlliance
-from consentry.devtools.layout import NodeEntry
 
 
 class UsageSampler:
@@ -22,6 +21,7 @@ class UsageSampler:
         ]
         self._previous_cpu = CpuSample({}, 0)
         self._role_seconds: Counter[str] = Counter()
+        self._bank_seconds: dict[psutil.Process, float] = {}
 
     def sample_usage(self) -> UsageSample:
         """A worker's time stays with its role after it exits, up to its last sample."""
@@ -38,15 +38,15 @@ class UsageSampler:
             psutil.cpu_count(),
             # The busiest interface, because a tunnel's bytes are counted on two.
             max((item.bytes_sent for name, item in interfaces.items() if name != "lo"), default=0),
-            sum(map(_get_node_cpu_seconds, self._bank_nodes)) if self._bank_nodes else None,
+            self._sample_bank_seconds() if self._bank_nodes else None,
             list(faults.active_faults),
             dict(self._role_seconds),
         )
 
-
-def _get_node_cpu_seconds(node: NodeEntry) -> float:
-    cpu_seconds = 0.0
-    for process in faults.list_node_processes(node):
-        with suppress(psutil.NoSuchProcess):
-            cpu_seconds += sum(process.cpu_times()[:4])  # Includes the children that it has reaped
-    return cpu_seconds
+    def _sample_bank_seconds(self) -> float:
+        """Keep the last sample of each process, since a shared fork server reaps the workers."""
+        for node in self._bank_nodes:
+            for process in faults.list_node_processes(node):
+                with suppress(psutil.NoSuchProcess):
+                    self._bank_seconds[process] = sum(process.cpu_times()[:2])
+        return sum(self._bank_seconds.values())

@@ -10,7 +10,7 @@ import duckdb
 
 from tests.support.alliances import wait_until
 
-NODE_COUNT = 3
+NODES_PER_BANK = 3
 ROWS_SQL = """
 SELECT range AS id, 'DE' || md5((range * 7 % 40000)::VARCHAR)[:20] AS payer,
   md5(range::VARCHAR) AS memo FROM range({}, {})
@@ -27,9 +27,9 @@ def damage_files(paths, generator):
 
 
 def test_lookups_are_right_and_a_purge_leaves_no_index(create_alliance, executor):
-    alliance = create_alliance(bank_count=2, nodes_per_bank=NODE_COUNT, synthetic_row_count=0)
+    alliance = create_alliance(bank_count=2, nodes_per_bank=NODES_PER_BANK, synthetic_row_count=0)
     admin, analyst = alliance.connect("bank_01", "admin"), alliance.connect("bank_02")
-    nodes = [alliance.get_node("bank_01", index) for index in range(NODE_COUNT)]
+    nodes = [alliance.get_node("bank_01", index) for index in range(NODES_PER_BANK)]
     directories = [Path(node.data_directory, "blobs") for node in nodes]
     reference, generator, stopped = duckdb.connect(), random.Random(0), threading.Event()
     for start in range(0, 400_000, 100_000):

@@ -19,7 +19,7 @@ from tests.promises.model import BANKS
 from tests.support.alliances import wait_until
 from tests.support.thresholds import LOW_THRESHOLDS
 
-NODE_COUNT = 3  # Per bank
+NODES_PER_BANK = 3  # Per bank
 SINGLE_NODE_FAULT_KINDS = ["erase", "rotate", "revoke"]
 _COMMAND = Path(sys.executable).with_name("consentry")
 _PENDING_EXIT_CODE = 4
@@ -46,7 +46,7 @@ class Cluster(LocalAlliance):
 
     def start_new(self, limits=_LIMITS, thresholds=_THRESHOLDS):
         options = AllianceOptions(
-            bank_count=len(BANKS), nodes_per_bank=NODE_COUNT, synthetic_row_count=0
+            bank_count=len(BANKS), nodes_per_bank=NODES_PER_BANK, synthetic_row_count=0
         )
         prepare_alliance(self.directory, options)
         self._sections = {"limits": limits, "thresholds": thresholds}
@@ -144,7 +144,7 @@ class Cluster(LocalAlliance):
 
 
 def _get_group_id(bank, index):
-    return _FIRST_GROUP_ID + BANKS.index(bank) * NODE_COUNT + index
+    return _FIRST_GROUP_ID + BANKS.index(bank) * NODES_PER_BANK + index
 
 
 def _run_nft(script):

@@ -15,7 +15,7 @@ import pyarrow
 import consentry
 from consentry.model.errors import UnavailableError
 from tests.promises import model
-from tests.promises.cluster import NODE_COUNT, SINGLE_NODE_FAULT_KINDS
+from tests.promises.cluster import NODES_PER_BANK, SINGLE_NODE_FAULT_KINDS
 from tests.promises.model import BANKS
 
 _TIMEOUT_SECONDS = 90
@@ -103,7 +103,7 @@ class Workload:
 
     def read_final_state(self):
         """Restart all nodes at once, then read every table, run and audit trail."""
-        with self._record_fault("kill", list(itertools.product(BANKS, range(NODE_COUNT)))):
+        with self._record_fault("kill", list(itertools.product(BANKS, range(NODES_PER_BANK)))):
             pass
         for bank in BANKS * 2:
             self._review_contracts(Random(0), bank)
@@ -312,7 +312,7 @@ class Workload:
         kind = random.choice(
             self._cluster.fault_kinds + SINGLE_NODE_FAULT_KINDS * (node_count == 1)
         )
-        indexes = random.sample(range(NODE_COUNT), node_count)
+        indexes = random.sample(range(NODES_PER_BANK), node_count)
         with self._record_fault(kind, [(bank, index) for index in indexes]):
             time.sleep(random.uniform(0.5, 6))
 
