@@ -27,7 +27,7 @@ Both warm-ups of 57 analyses took the same time (small p99 15 s), so the gain is
 | 5 lookups a second, for 15 s | 1.0, 2.5 |
 | 25 lookups a second, for 15 s | 1.7, 4.0, with 3.2 CPU-seconds each |
 
-The five hosts of the largest bank were saturated for the first 50 to 80 s, while all hosts averaged 31% and no link exceeded 610 Mbit/s over 10 s.
+The five hosts of the largest bank were saturated for the first 50 to 80 s, while all hosts averaged 31% and none of their links exceeded 610 Mbit/s over 10 s.
 `curl` moved 1 Gbit/s from the same host. Escrow jobs took 5,700 CPU-seconds, scanners 4,700 and nodes 1,900. In a bulk scanner, most
 samples were in bucketing and encoding, not in DuckDB. In the second wave, streams waited 79,000 s in total for a turn on an idle link.
 
