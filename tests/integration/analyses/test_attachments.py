@@ -228,8 +228,9 @@ def test_revoking_an_origin_ends_every_derived_result(alliance):
     first, second, submit_third = create_chain(alliance)
     third = submit_third()
     assert third.fetch_result().to_pylist() == [{"total": 30}]
-    [delivery] = list_records(alliance, "bank_04", first, "delivery")
-    assert delivery.details["row_filter"] == "false"
+    # A delivery can take several attempts, and each is logged.
+    deliveries = list_records(alliance, "bank_04", first, "delivery")
+    assert {delivery.details["row_filter"] for delivery in deliveries} == {"false"}
     officer = alliance.connect("bank_03", "officer")
     assert officer.get_contract(third.contract_id).state == "approved"
     officer.revoke(contract_id=first.contract_id)
