@@ -1,7 +1,6 @@
 """Evaluates an approval again under a later policy or release, and records the outcome."""
 
 from collections.abc import Sequence
-from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -24,6 +23,7 @@ from consentry.policy.evaluation import (
 from consentry.protocol.approving import (
     NO_LONGER_APPROVED,
     check_approved,
+    check_unrevoked,
     inherit_approval,
     renew_approval,
 )
@@ -86,13 +86,16 @@ class Renewals:
         # No record says which column uses a decision saw, so added uses are evaluated each time.
         is_outdated = contract is not entry.contract
         entry = SignedContract(entry.contract_id, contract, entry.signed)
+        stored_keys: list[str] = []
         while True:
             decision = decode(record.value, DecisionRecord)
             check_approved(member, decision)
             if is_evaluated(decision, policy_version) and not is_outdated:
                 return decision
             proposal = await self._reevaluate(entry, decision, has_new_uses=is_outdated)
-            proposal = await self._apply_parent(contract, proposal, is_optional=is_optional)
+            proposal = await self._apply_parent(
+                contract, proposal, stored_keys, is_optional=is_optional
+            )
             if is_outdated and proposal == decision:
                 return decision
             if is_optional:
@@ -101,8 +104,11 @@ class Renewals:
             records = self._decisions.create_records(entry, proposal, number)
             scopes = proposal.scopes if proposal.is_approved else ()
             added_scopes = [item for item in scopes if item not in decision.scopes]
-            with suppress(GuardError):  # The next evaluation reads the revocation.
+            try:
                 record = await self._decide_renewal(*records, added_scopes)
+            except GuardError as error:
+                # The next evaluation reads the contract's own scopes, but not its parent's.
+                stored_keys += error.keys
 
     async def get_current_approval(
         self, entry: SignedContract, policy_version: int, *, is_optional: bool = False
@@ -121,14 +127,23 @@ class Renewals:
         return await self._apply_parent(entry.contract, proposal)
 
     async def _apply_parent(
-        self, contract: Contract, proposal: DecisionRecord, *, is_optional: bool = False
+        self,
+        contract: Contract,
+        proposal: DecisionRecord,
+        stored_keys: Sequence[str] = (),
+        *,
+        is_optional: bool = False,
     ) -> DecisionRecord:
-        """P5: a child is approved under a policy only if its parent's approval is renewed too."""
+        """P5: a child is approved under a policy only if its parent's approval is renewed too.
+
+        `stored_keys` are the revocations that have refused an earlier renewal of the child.
+        """
         if contract.parent is None or not proposal.is_approved:
             return proposal
         parent, version = await self._contracts.get_parent(contract), proposal.policy_version
         try:
             approval = await self.get_current_approval(parent, version, is_optional=is_optional)
+            check_unrevoked(self._resources.member, approval, stored_keys)
         except RefusedError as error:
             message = str(error).removeprefix(f"{self._resources.member} refused the contract: ")
             return replace(
