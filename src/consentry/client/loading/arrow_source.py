@@ -2,6 +2,8 @@
 
 import datetime
 import operator
+import uuid
+from collections.abc import Collection
 from dataclasses import replace
 from itertools import chain
 from pathlib import Path
@@ -30,6 +32,7 @@ from consentry.model.errors import InvalidRequestError
 from consentry.model.part_files import TRUSTED_WRITERS
 from consentry.model.sql import quote_literal
 
+_BATCH_ROW_COUNT = 65_536
 _JULIAN_DAYS_BEFORE_EPOCH = 719_470  # From 1 March of the year 0 to 1970-01-01
 
 
@@ -50,10 +53,40 @@ def is_parquet(path: Path) -> bool:
 
 
 def read_parquet(workspace: Workspace, path: Path) -> tuple[pyarrow.Table, dict[int, str]]:
-    """Return the file's exact values, and why some of its columns cannot be loaded."""
+    """Return the file's exact values, and why some of its columns cannot be loaded.
+
+    Arrow reads only the columns that DuckDB would misread, since it has no INTERVAL, ENUM, VARIANT
+    or TIMETZ, and rejects some of DuckDB's pages. Pass `keeps_extensions` to `open_table`.
+    """
     check_page_checksums(path)
-    descriptions, range_indexes = find_inexact_columns(path), _read_range_indexes(path)
-    has_nanoseconds = any("nanoseconds" in description for description in descriptions.values())
+    names = pyarrow.parquet.read_schema(path).names
+    descriptions = find_inexact_columns(path)
+    # The key of a nested column may be the path of one of its leaves.
+    inexact_names = {n for n in names for key in descriptions if f"{key}.".startswith(f"{n}.")}
+    table = pyarrow.table({})
+    problems: dict[str, str] = {}
+    if exact_indexes := [index for index, name in enumerate(names) if name not in inexact_names]:
+        columns = ", ".join(f"c{index}" for index in exact_indexes)
+        relation = workspace.connection.sql(f"SELECT {columns} {_format_scan(workspace, path)}")
+        table = spool_stream(workspace, relation.to_arrow_reader(_BATCH_ROW_COUNT))
+    fields, arrays = list(table.schema), table.columns
+    if inexact_names:
+        has_nanoseconds = any("nanoseconds" in item for item in descriptions.values())
+        table, problems = _read_inexact_columns(workspace, path, inexact_names, has_nanoseconds)
+        indexes = (index for index, name in enumerate(names) if name in inexact_names)
+        for index, field, array in zip(indexes, table.schema, table.columns, strict=True):
+            fields.insert(index, field)
+            arrays.insert(index, array)
+    schema = pyarrow.schema(map(pyarrow.Field.with_name, fields, names))
+    table = pyarrow.Table.from_arrays(arrays, schema=schema)
+    for name, values in _read_range_indexes(path).items():
+        table = table.append_column(name, pyarrow.arange(values.start, values.stop, values.step))
+    return table, {names.index(name): problem for name, problem in problems.items()}
+
+
+def _read_inexact_columns(
+    workspace: Workspace, path: Path, names: Collection[str], has_nanoseconds: bool
+) -> tuple[pyarrow.Table, dict[str, str]]:
     if has_nanoseconds and exceeds_nanosecond_range(path):
         raise InvalidRequestError(
             "the file's INT96 timestamps have both nanoseconds and years outside 1677 to "
@@ -61,9 +94,12 @@ def read_parquet(workspace: Workspace, path: Path) -> tuple[pyarrow.Table, dict[
         )
     unit = "ns" if has_nanoseconds else "us"
     with pyarrow.parquet.ParquetFile(path, coerce_int96_timestamp_unit=unit) as file:
-        batches = file.iter_batches()
-        reader = pyarrow.RecordBatchReader.from_batches(file.schema_arrow, batches)
-        table = spool_stream(workspace, reader)
+        leaf_indexes = [i for i, leaf in enumerate(file.reader.column_paths) if leaf[0] in names]
+        batches = file.reader.iter_batches(
+            _BATCH_ROW_COUNT, range(file.num_row_groups), leaf_indexes
+        )
+        schema = pyarrow.schema(field for field in file.schema_arrow if field.name in names)
+        table = spool_stream(workspace, pyarrow.RecordBatchReader.from_batches(schema, batches))
         for name, data_type in find_pandas_time_types(file).items():
             index = table.column_names.index(name)
             table = table.set_column(index, name, restore_pandas_times(table[index], data_type))
@@ -71,34 +107,37 @@ def read_parquet(workspace: Workspace, path: Path) -> tuple[pyarrow.Table, dict[
         for name, data_type in written_types.items():
             index = table.column_names.index(name)
             table = table.set_column(index, name, table[index].cast(data_type))
-    for name, values in range_indexes.items():
-        table = table.append_column(name, pyarrow.arange(values.start, values.stop, values.step))
     problems = {}
     for name in find_julian_columns(path):
         index = table.column_names.index(name)
         try:
             table = table.set_column(index, name, _convert_julian_dates(table[index]))
         except ValueError as error:
-            problems[index] = f"Spark wrote it in its legacy calendar, and {error}"
+            problems[name] = f"Spark wrote it in its legacy calendar, and {error}"
     return table, problems
 
 
 def open_parquet(workspace: Workspace, path: Path) -> Source:
+    """Like `read_parquet`, but without a temporary copy if DuckDB reads every column."""
     if find_inexact_columns(path) or _read_range_indexes(path):
         table, problems = read_parquet(workspace, path)
-        source = open_table(workspace, table)
+        source = open_table(workspace, table, keeps_extensions=True)
         return replace(source, problems={**source.problems, **problems})
     check_page_checksums(path)
-    names = pyarrow.parquet.read_schema(path).names
-    # DuckDB would interpret `*`, `[` and `name=value` in the original path.
-    link = workspace.directory / "source.parquet"
+    workspace.connection.execute(f"CREATE VIEW {SOURCE_VIEW} AS {_format_scan(workspace, path)}")
+    return Source(pyarrow.parquet.read_schema(path).names)
+
+
+def _format_scan(workspace: Workspace, path: Path) -> str:
+    """Return a FROM clause that reads `path`, with the columns `c0`, `c1`, ..."""
+    # DuckDB would interpret `*`, `[` and `name=value` in the original path. It also caches by name.
+    link = workspace.directory / f"{uuid.uuid4()}.parquet"
     link.symlink_to(path.resolve())
-    aliases = ", ".join(f"c{index}" for index in range(len(names)))
-    workspace.connection.execute(
-        f"CREATE VIEW {SOURCE_VIEW} AS FROM read_parquet({quote_literal(str(link))}, "
-        f"hive_partitioning = false, can_have_nan = true) AS t({aliases})"
+    aliases = ", ".join(f"c{index}" for index in range(len(pyarrow.parquet.read_schema(path))))
+    return (
+        f"FROM read_parquet({quote_literal(str(link))}, hive_partitioning = false, "
+        f"can_have_nan = true) AS t({aliases})"
     )
-    return Source(names)
 
 
 def open_stream(workspace: Workspace, reader: pyarrow.RecordBatchReader) -> Source:
@@ -121,17 +160,24 @@ def spool_stream(workspace: Workspace, reader: pyarrow.RecordBatchReader) -> pya
         return pyarrow.ipc.open_stream(file).read_all()
 
 
-def open_table(workspace: Workspace, table: pyarrow.Table) -> Source:
-    columns, problems = {}, {}
-    for index, column in enumerate(table.columns):
+def open_table(
+    workspace: Workspace, table: pyarrow.Table, *, keeps_extensions: bool = False
+) -> Source:
+    """With `keeps_extensions`, the metadata of a field can make it a VARIANT or a GEOMETRY."""
+    columns, fields, problems = [], [], {}
+    for index, (field, column) in enumerate(zip(table.schema, table.columns, strict=True)):
         try:
-            if has_period_type(table.field(index)):
+            if has_period_type(field):
                 raise pyarrow.ArrowInvalid("it has the ordinals of pandas periods")
-            columns[f"c{index}"] = _convert_column(column)
+            columns.append(_convert_column(column))
         except pyarrow.ArrowInvalid as error:
-            columns[f"c{index}"] = pyarrow.nulls(table.num_rows)
+            columns.append(pyarrow.nulls(table.num_rows))
             problems[index] = f"{column.type} cannot be stored exactly: {error}"
-    workspace.connection.register(SOURCE_VIEW, pyarrow.table(columns))
+        metadata = field.metadata if keeps_extensions and columns[-1] is column else None
+        fields.append(pyarrow.field(f"c{index}", columns[-1].type, metadata=metadata))
+    workspace.connection.register(
+        SOURCE_VIEW, pyarrow.table(columns, schema=pyarrow.schema(fields))
+    )
     indexes = frozenset(i for i, field in enumerate(table.schema) if is_wide_decimal(field.type))
     return Source(
         table.column_names, text_indexes=indexes, decimal_indexes=indexes, problems=problems

@@ -40,6 +40,8 @@ class Piece:
 def _get_family(piece: Piece, column: pyarrow.Field) -> str:
     if kind := piece.text_kinds.get(column.name):
         return "string" if kind == "time" else kind
+    if extension_name := (column.metadata or {}).get(b"ARROW:extension:name"):
+        return str(extension_name.decode())
     if pyarrow.types.is_timestamp(column.type):
         return f"timestamp in {column.type.tz or 'no zone'}"
     families = (
@@ -116,7 +118,8 @@ def open_pieces(workspace: Workspace, pieces: Sequence[Piece]) -> Source:
             and not pyarrow.types.is_integer(table[index].type)
         )
 
-    source, get_index = open_table(workspace, table), table.column_names.index
+    source = open_table(workspace, table, keeps_extensions=True)
+    get_index = table.column_names.index
     problems = {get_index(name): text for p in pieces for name, text in p.problems.items()}
     return replace(
         source,

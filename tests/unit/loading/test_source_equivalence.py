@@ -1,0 +1,99 @@
+"""A file loads with the same types and values however it is named, or the load is refused."""
+
+import datetime
+from decimal import Decimal
+
+import duckdb
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from tests.unit.loading.conversion import convert
+
+# A SchemaElement's converted_type and logicalType, in Thrift's compact protocol
+STRING_ANNOTATION, ENUM_ANNOTATION = bytes.fromhex("25004c1c0000"), bytes.fromhex("25084c4c0000")
+
+
+def create_duckdb_writer(expression, options="FORMAT parquet"):
+    sql = f"SELECT {expression} AS v FROM range(3000) AS t(i)"
+    return lambda path: duckdb.execute(f"COPY ({sql}) TO '{path}' ({options})")
+
+
+def create_arrow_writer(values, data_type=None, metadata=None, **options):
+    table = pa.table({"v": pa.array(values, data_type)}, metadata=metadata)
+    return lambda path: pq.write_table(table, path, **options)
+
+
+def write_enum(path):
+    pq.write_table(pa.table({"v": ["ZURÜCK"]}), path, store_schema=False)
+    path.write_bytes(path.read_bytes().replace(STRING_ANNOTATION, ENUM_ANNOTATION))
+
+
+def write_enum_beside_inexact_columns(path):
+    columns = {"wait": [datetime.timedelta(seconds=1)], "v": ["ZURÜCK"], "wait.b": [True]}
+    columns["wide"] = pa.array([Decimal("1.5")], pa.decimal256(50, 1))
+    pq.write_table(pa.table(columns), path, store_schema=False)
+    path.write_bytes(path.read_bytes().replace(STRING_ANNOTATION, ENUM_ANNOTATION))
+
+
+INT96 = {"use_deprecated_int96_timestamps": True, "store_schema": False}
+LEGACY_METADATA = {"org.apache.spark.version": "3.5.1", "org.apache.spark.legacyDateTime": ""}
+# The writer of a column `v`, and the text of its first value
+PARQUET_CASES = {
+    "interval": (create_duckdb_writer("INTERVAL 30 DAY"), "30 days"),
+    "variant": (create_duckdb_writer("42::VARIANT"), "42"),
+    "geometry": (create_duckdb_writer("'POINT(1 2)'::GEOMETRY"), "POINT (1 2)"),
+    "timetz": (create_duckdb_writer("TIMETZ '10:00:00+00'"), "10:00:00+00"),
+    "json": (create_duckdb_writer("'[1]'::JSON"), "[1]"),
+    "nested_interval": (create_duckdb_writer("{'a': [INTERVAL 1 DAY]}"), "{'a': [1 day]}"),
+    "wide_deltas": (
+        create_duckdb_writer("(i * 2654435761 % 4294967296)::UINTEGER", "PARQUET_VERSION v2"),
+        "0",
+    ),
+    "enum": (write_enum, "ZURÜCK"),
+    "enum_beside_inexact_columns": (write_enum_beside_inexact_columns, "ZURÜCK"),
+    "boolean": (create_arrow_writer([True, None]), "true"),
+    "padded_text": (create_arrow_writer([" a ", "", None]), " a "),
+    "duration": (create_arrow_writer([1500], pa.duration("ms")), "00:00:01.5"),
+    "nanoseconds": (create_arrow_writer([1], pa.timestamp("ns")), "1970-01-01 00:00:00.000000001"),
+    "int96_nanoseconds": (
+        create_arrow_writer([1], pa.timestamp("ns"), **INT96),
+        "1970-01-01 00:00:00.000000001",
+    ),
+    "int96_year_9999": (
+        create_arrow_writer([datetime.datetime(9999, 12, 31)], **INT96),
+        "9999-12-31 00:00:00",
+    ),
+    "legacy_date": (create_arrow_writer([-719_164], pa.date32(), LEGACY_METADATA), "0001-01-01"),
+    "null_list_of_structs": (create_arrow_writer([None, [], [{"a": 1}]]), None),
+    "null_map_of_structs": (
+        create_arrow_writer([None, []], pa.map_(pa.string(), pa.struct([("a", "int64")]))),
+        None,
+    ),
+}
+
+
+@pytest.fixture(params=PARQUET_CASES)
+def parquet_path(request, tmp_path):
+    write_file, first_text = PARQUET_CASES[request.param]
+    (path := tmp_path / "files" / "a.parquet").parent.mkdir()
+    write_file(path)
+    assert convert(path)["v"][1][0] == first_text
+    return path
+
+
+def test_parquet_file_loads_alike_in_a_set(parquet_path):
+    expected = convert(parquet_path)
+    assert convert(parquet_path.parent) == expected
+    parquet_path.with_name("b.parquet").write_bytes(parquet_path.read_bytes())
+    doubled = {name: (sql_type, values * 2) for name, (sql_type, values) in expected.items()}
+    assert convert(f"{parquet_path.parent}/*.parquet") == doubled
+
+
+def test_parquet_file_may_lack_a_column_of_any_type(parquet_path):
+    write_rows = f"COPY (SELECT 1 AS id{{}} FROM '{parquet_path}' LIMIT 1) TO '{{}}'"
+    (directory := parquet_path.parent / "set").mkdir()
+    duckdb.execute(write_rows.format("", directory / "a.parquet"))
+    duckdb.execute(write_rows.format(", v", directory / "b.parquet"))
+    sql_type, values = convert(directory / "b.parquet")["v"]
+    assert convert(directory)["v"] == (sql_type, [None, *values])
