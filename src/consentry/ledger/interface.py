@@ -3,7 +3,7 @@
 Every coroutine needs a majority of the member's nodes and raises `UnavailableError` without one.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import AbstractContextManager
 from typing import Protocol
 
@@ -130,8 +130,12 @@ class Ledger(Protocol):
         several seconds.
         """
 
-    async def list_open(self, group: str) -> list[Record]:
-        """Return the records that a majority read finds open in `group`."""
+    async def list_open(self, group: str, key_prefix: str = "") -> list[Record]:
+        """Return the records under `key_prefix` that a majority read finds open in `group`.
+
+        Each replica reads the whole group, unless `key_prefix` includes a 64-digit hexadecimal
+        component and its slash, as `review/<contract>/` does.
+        """
 
     async def list_records(
         self,
@@ -143,7 +147,11 @@ class Ledger(Protocol):
         limit: int = 1000,
         is_descending: bool = False,
     ) -> list[Record]:
-        """Return the records of `topic` ordered by (time, key), strictly beyond `cursor`."""
+        """Return the records of `topic` ordered by (time, key), strictly beyond `cursor`.
+
+        A `key_prefix` of the form `<kind>/<8 to 63 hexadecimal digits>` is an index lookup of the
+        keys whose second component is a digest that starts with these digits.
+        """
 
     def expedite_operations(self) -> AbstractContextManager[None]:
         """Return a context during which this node sends each operation at once to all replicas."""
@@ -153,7 +161,17 @@ class Ledger(Protocol):
 
     def get_last_local(self, prefix: str) -> Record | None: ...
 
-    def list_open_local(self, group: str) -> list[Record]: ...
+    def list_open_local(self, group: str, key_prefix: str = "") -> list[Record]:
+        """Like `list_open`, at the local replica. It blocks the event loop for the whole scan."""
+
+    def iter_open_local(self, group: str) -> AsyncIterator[list[Record]]:
+        """Yield the local open records of `group` in pages, and let other tasks run between them.
+
+        It includes each record that stays open and unchanged, and none stored after the start.
+        """
+
+    def count_open_local(self, group: str) -> int:
+        """Return the number of local open records in `group`, without reading them."""
 
     def list_records_local(self, topic: str, key_prefix: str) -> list[Record]:
         """Return all unarchived local records of `topic` under `key_prefix`, oldest first."""

@@ -71,6 +71,7 @@ class ReadLast(_Query, tag=4):
 class ListOpen(_Query, tag=5):
     groups: list[str]
     revocations: list[Record] = []  # Stored in the same atomic step
+    key_prefix: str = ""  # Version 6 ignores it, so the coordinator also filters the replies
 
 
 class ListTopic(_Query, tag=6):

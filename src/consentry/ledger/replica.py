@@ -59,7 +59,7 @@ class Replica:
         if isinstance(query, ListOpen):
             if query.revocations:
                 store.store_records(query.revocations)
-            return store.index.find_open_entries(*query.groups), True
+            return store.index.find_open_entries(*query.groups, key_prefix=query.key_prefix), True
         if isinstance(query, ReadKeys):
             entries = store.index.find_entries(query.keys)
         elif isinstance(query, ReadLast):

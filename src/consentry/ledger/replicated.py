@@ -2,7 +2,7 @@
 
 import asyncio
 import sys
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AbstractContextManager, suppress
 from functools import partial
 from typing import NoReturn, cast
@@ -82,6 +82,7 @@ from consentry.wire.records import AUDIT_TOPIC
 _PROBE_INTERVAL_SECONDS = 2.0  # Each waiting client checks its node's readiness more often.
 _SLOW_SYNC_SECONDS = 2.0
 _HUNG_SYNC_SECONDS = 10.0
+_OPEN_PAGE_SIZE = 250  # A page occupies the event loop for a few milliseconds.
 
 
 class ReplicatedLedger:
@@ -290,8 +291,10 @@ class ReplicatedLedger:
         self._replica.verify_active()
         await self._proposer.complete_decisions(prefix)
 
-    async def list_open(self, group: str) -> list[Record]:
-        records, disputed_keys = await self._run_query(ListOpen({}, [group]))
+    async def list_open(self, group: str, key_prefix: str = "") -> list[Record]:
+        records, disputed_keys = await self._run_query(ListOpen({}, [group], [], key_prefix))
+        records = {key: record for key, record in records.items() if key.startswith(key_prefix)}
+        disputed_keys &= records.keys()
         # A replica that does not list a record either lacks it or has closed it.
         closed = await self.read([CLOSED_PREFIX + key for key in sorted(disputed_keys)])
         result = [record for key, record in records.items() if CLOSED_PREFIX + key not in closed]
@@ -325,11 +328,19 @@ class ReplicatedLedger:
     def get_last_local(self, prefix: str) -> Record | None:
         return self._store.get_last_record(prefix)
 
-    def list_open_local(self, group: str) -> list[Record]:
-        return [
-            self._store.index.load_record(entry)
-            for entry in self._store.index.find_open_entries(group)
-        ]
+    def list_open_local(self, group: str, key_prefix: str = "") -> list[Record]:
+        index = self._store.index
+        return list(map(index.load_record, index.find_open_entries(group, key_prefix=key_prefix)))
+
+    async def iter_open_local(self, group: str) -> AsyncIterator[list[Record]]:
+        index, sequence, end_sequence = self._store.index, 0, self._store.commits.last_sequence
+        while entries := index.find_open_page(group, sequence, end_sequence, _OPEN_PAGE_SIZE):
+            sequence = entries[-1].sequence
+            yield list(map(index.load_record, entries))
+            await asyncio.sleep(0)
+
+    def count_open_local(self, group: str) -> int:
+        return self._store.index.count_open_entries(group)
 
     def list_records_local(self, topic: str, key_prefix: str) -> list[Record]:
         query = ListTopic({}, topic, None, key_prefix, None, sys.maxsize, False)

@@ -68,8 +68,11 @@ class StubLedger:
     def expedite_operations(self):
         return nullcontext()
 
-    def list_open_local(self, group):
+    def list_open_local(self, group, key_prefix=""):
         return []
+
+    def count_open_local(self, group):
+        return 0
 
     def get_last_local(self, prefix):
         keys = [key for key in self.records if key.startswith(prefix)]

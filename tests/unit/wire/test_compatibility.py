@@ -17,7 +17,9 @@ from tests.support.formats import (
 )
 
 # By the path of an addition: the check that keeps it from earlier releases, or why they may drop it
-GUARDED_ADDITIONS: dict[str, str] = {}
+GUARDED_ADDITIONS: dict[str, str] = {
+    "URGENT request LedgerBatch.operations.key_prefix": "the coordinator filters the replies",
+}
 
 FIELDS = [("name", str), ("state", Literal["a", "b"], "a"), ("count", int, 0)]
 ADDED_FIELD = ("limit", int, 0)

@@ -24,7 +24,14 @@ from consentry.ledger.storage.checksums import (
 )
 from consentry.ledger.storage.group_commit import GroupCommit
 from consentry.ledger.storage.key_filter import KeyFilter
-from consentry.ledger.storage.locators import compute_locator, compute_locator_range, decode_locator
+from consentry.ledger.storage.locators import (
+    KIND_OFFSET,
+    compute_locator,
+    compute_locator_range,
+    compute_short_digest_range,
+    decode_locator,
+    has_complete_digest,
+)
 from consentry.ledger.storage.schema import (
     KIND_EXPRESSION,
     OPEN_RECORDS_INDEX,
@@ -46,6 +53,12 @@ _LAST_ENTRY_STATEMENT = (
 _CONFIRMED_ROW_STATEMENT = (
     "SELECT locator, value FROM records AS item WHERE sequence = ?1"
     " AND ?1 = (SELECT sequence FROM records WHERE locator = item.locator)"
+)
+_OPEN_INDEX = f"open_records INDEXED BY {OPEN_RECORDS_INDEX}"
+# A row that was lost since the start fails its checksum.
+_OPEN_ROWS = f"{_OPEN_INDEX} LEFT JOIN records USING (sequence)"
+_OPEN_ROWS_BY_LOCATOR = (
+    f"records INDEXED BY records_by_locator CROSS JOIN {_OPEN_INDEX} USING (sequence)"
 )
 _LAST_CHARACTER = "\U0010ffff"
 _MANIFEST_COUNT_MAX = 1 << 30
@@ -263,14 +276,54 @@ class RecordIndex:
                 return self.find_entries((key,))[0]
         return entry
 
-    def find_open_entries(self, *groups: str) -> list[Entry]:
-        changes = self._commits.pending_rows[Table.OPEN_RECORDS]
-        rows = self._read_rows(
-            f"SELECT {HEADER_COLUMNS} FROM open_records INDEXED BY {OPEN_RECORDS_INDEX}"
-            " LEFT JOIN records USING (sequence)"  # A row lost since the start fails its checksum.
-            f" WHERE open_records.group_name IN ({','.join('?' * len(groups))}) ORDER BY sequence",
-            groups,
+    def find_open_entries(self, *groups: str, key_prefix: str = "") -> list[Entry]:
+        source, condition = (
+            _OPEN_ROWS,
+            f"open_records.group_name IN ({','.join('?' * len(groups))})",
         )
+        parameters: list[object] = [*groups]
+        if has_complete_digest(key_prefix):
+            source, condition = (
+                _OPEN_ROWS_BY_LOCATOR,
+                f"{condition} AND locator >= ? AND locator < ?",
+            )
+            parameters += (locator_range := compute_locator_range(key_prefix))
+            self._verify_absence([*locator_range])
+        rows = self._read_rows(
+            f"SELECT {HEADER_COLUMNS} FROM {source} WHERE {condition} ORDER BY sequence", parameters
+        )
+        entries = self._merge_open_changes(rows, groups)
+        return [entry for entry in entries if entry.key.startswith(key_prefix)]
+
+    def find_open_page(
+        self, group: str, start_sequence: int, end_sequence: int, limit: int
+    ) -> list[Entry]:
+        """Return the first `limit` open entries after `start_sequence`, up to `end_sequence`."""
+        rows = self._read_rows(
+            f"SELECT {HEADER_COLUMNS} FROM {_OPEN_ROWS} WHERE open_records.group_name = ?"
+            " AND sequence > ? ORDER BY sequence LIMIT ?",
+            # Pending changes hide stored rows, which must not shorten the page.
+            (group, start_sequence, limit + len(self._list_open_changes(group))),
+        )
+        entries = self._merge_open_changes(rows, (group,))
+        return [item for item in entries if start_sequence < item.sequence <= end_sequence][:limit]
+
+    def count_open_entries(self, group: str) -> int:
+        changes = self._list_open_changes(group)
+        ((stored_count,),) = self._commits.read_indexed(
+            f"SELECT count(*) FROM {_OPEN_INDEX} WHERE group_name = ?"
+            " AND sequence NOT IN (SELECT value FROM json_each(?))",
+            (group, str(list(changes))),
+        )
+        return int(stored_count) + sum(changes.values())
+
+    def _list_open_changes(self, group: str) -> dict[int, bool]:
+        """Return whether each sequence of `group` that has a pending change is open."""
+        changes = self._commits.pending_rows[Table.OPEN_RECORDS]
+        return {key[1]: row is not None for key, row in changes.items() if key[0] == group}
+
+    def _merge_open_changes(self, rows: list[Row], groups: Sequence[str]) -> list[Entry]:
+        changes = self._commits.pending_rows[Table.OPEN_RECORDS]
         entries = [Entry(*row) for row in rows if (row[4], row[0]) not in changes]
         names = set(groups)
         opened = [
@@ -282,9 +335,7 @@ class RecordIndex:
 
     def list_open_rows(self) -> list[Entry]:
         """Return the open entries of all groups."""
-        rows = self._commits.read_indexed(
-            f"SELECT DISTINCT group_name FROM open_records INDEXED BY {OPEN_RECORDS_INDEX}", ()
-        )
+        rows = self._commits.read_indexed(f"SELECT DISTINCT group_name FROM {_OPEN_INDEX}", ())
         groups = {row[0] for row in [*rows, *self._commits.pending_rows[Table.OPEN_RECORDS]]}
         return [entry for group in sorted(groups) for entry in self.find_open_entries(group)]
 
@@ -379,6 +430,13 @@ def _create_topic_statement(query: ListTopic) -> tuple[str, list[object]]:
         # Without the plus, SQLite substitutes the parameter into the index's expression.
         row_filter += " AND +subject = ?3"
         parameters.append(query.subject)
+    elif (digest_range := compute_short_digest_range(query.key_prefix)) is not None:
+        index = "records_by_locator"
+        condition += (
+            " AND locator >= ?3 AND locator < ?4"
+            f" AND substr(locator, {KIND_OFFSET + 1}, length(?5)) = ?5"
+        )
+        parameters += digest_range
     elif "/" in query.key_prefix:
         index = "records_by_kind"
         condition += f" AND {_format_equality(KIND_EXPRESSION, 'key', '?2')}"

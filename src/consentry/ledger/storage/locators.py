@@ -7,8 +7,10 @@ large index. See journal/key-index.md. Locators are stored, so their format is p
 import re
 
 TAG_BITS = 32
+KIND_OFFSET = 33  # Of the first component of a key, in a locator that starts with a digest
 
 _search_digest = re.compile(r"/([0-9a-f]{64})(?![^/])").search
+_match_short_digest = re.compile(r"([^/]+)/([0-9a-f]{8,63})").fullmatch
 _DIGEST_BYTES = 32
 _SEPARATOR = b"\xfe"  # Neither this byte nor the next occurs in UTF-8.
 _LAST_BYTE = b"\xff"
@@ -39,6 +41,22 @@ def compute_locator_range(prefix: str) -> tuple[bytes, bytes]:
     """
     start = compute_locator(prefix)
     return start, start + _LAST_BYTE
+
+
+def has_complete_digest(prefix: str) -> bool:
+    """Return whether `compute_locator_range` covers every key under `prefix`."""
+    return _search_digest(prefix[: prefix.rfind("/") + 1]) is not None
+
+
+def compute_short_digest_range(prefix: str) -> tuple[bytes, bytes, bytes] | None:
+    """Return the half-open range of the digests that start as in `<kind>/<8 to 63 digits>`.
+
+    The third item is what follows the digest in the locators of that kind.
+    """
+    if (match := _match_short_digest(prefix)) is None:
+        return None
+    start, end = (bytes.fromhex(match[2].ljust(2 * _DIGEST_BYTES, digit)) for digit in "0f")
+    return _SEPARATOR + start, _SEPARATOR + end + _LAST_BYTE, match[1].encode() + _SEPARATOR
 
 
 def find_tag(key: str) -> int | None:
