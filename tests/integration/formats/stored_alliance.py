@@ -84,7 +84,9 @@ def has_archived(node):
 
 def create_backdated_alliance(directory, options):
     with shift_node_clocks(-45 * 86400):  # The certificates must be valid on that day too.
-        code = f"from {LocalAlliance.__module__} import LocalAlliance as A; "
+        # Under libfaketime 0.9.10, `time.sleep` fails with EINVAL.
+        code = "import select, time; time.sleep = lambda s: select.select([], [], [], s); "
+        code += f"from {LocalAlliance.__module__} import LocalAlliance as A; "
         subprocess.check_call(
             [sys.executable, "-c", f"{code}A.create({directory!r}, **{options!r})"]
         )

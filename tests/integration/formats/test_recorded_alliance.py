@@ -246,6 +246,10 @@ def test_policy_file_gives_the_stored_policy(alliance):
     assert officer.get_policy().policy == stored.policy
 
 
+def test_member_without_a_recorded_version_starts_at_the_lowest(alliance):
+    assert alliance.connect(BANK, "admin").get_upgrade_status().active_version == 6
+
+
 def test_tokens_keep_their_state(alliance):
     assert alliance.connect(BANK, "current_user").get_user().roles == ("analyst",)
     with pytest.raises(consentry.AuthenticationError):
