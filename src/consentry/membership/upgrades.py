@@ -27,7 +27,16 @@ class GetRelease(Request[NodeRelease], frozen=True):
 
 
 class Upgrades:
-    def __init__(self, environment: Environment, transport: Transport, ledger: Ledger) -> None:
+    def __init__(
+        self,
+        environment: Environment,
+        transport: Transport,
+        ledger: Ledger,
+        *,
+        is_first_boot: bool = False,
+    ) -> None:
+        """`is_first_boot` states that no earlier boot has used this node's replica."""
+        self._is_first_boot = is_first_boot
         self._environment = environment
         self._transport = transport
         self._ledger = ledger
@@ -36,7 +45,7 @@ class Upgrades:
     def start(self) -> None:
         """Raise `ConflictError` unless this release may serve. Call this after recovery."""
         self.versions.check_boot()
-        self.versions.record_initial_version()
+        self.versions.record_initial_version(self._is_first_boot)
         self._transport.register(GetRelease, self._handle_get_release)
 
     def _handle_get_release(self, peer: Peer, request: GetRelease) -> NodeRelease:

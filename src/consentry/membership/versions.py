@@ -50,10 +50,15 @@ class MemberVersions:
                 "Install the previous release, and run `consentry upgrade finalize` first"
             )
 
-    def record_initial_version(self) -> None:
-        """Without this record, a later release could not tell that it follows too early."""
+    def record_initial_version(self, is_first_boot: bool) -> None:
+        """Without this record, a later release could not tell that it follows too early.
+
+        A new member has no release to roll back to, so it starts at the highest version.
+        """
         if self._ledger.get_last_local(ACTIVE_VERSION_PREFIX) is None:
-            key = get_sequence_key(ACTIVE_VERSION_PREFIX, self._environment.versions.lowest)
+            supported = self._environment.versions
+            version = supported.highest if is_first_boot else supported.lowest
+            key = get_sequence_key(ACTIVE_VERSION_PREFIX, version)
             self._ledger.publish([Record(key, b"", self._environment.get_time())])
 
     def _get_version(self, record: Record | None) -> int:

@@ -18,6 +18,7 @@ import uvloop
 from consentry.engine.service import WorkerEngine
 from consentry.escrow.admission import EscrowLimits
 from consentry.ledger.clock import MemberClock
+from consentry.ledger.interface import BOOT_PREFIX
 from consentry.ledger.replicated import ReplicatedLedger
 from consentry.ledger.storage.database import open_database
 from consentry.ledger.storage.schema import ChangedRows
@@ -206,6 +207,7 @@ def _create_context(
     node_count = len(roster.get_member(config.member).nodes)
     database = open_database(config.directory / LEDGER_FILE_NAME, node_count)
     ledger = ReplicatedLedger(environment, transport, database)
+    is_first_boot = ledger.get_last_local(BOOT_PREFIX) is None
     transport.is_ledger_impaired = ledger.is_impaired
     signer = Signer(
         config.member,
@@ -257,7 +259,7 @@ def _create_context(
         documents=MemberDocuments(
             services.resources, roster_store, services.removals.close_node_permits
         ),
-        upgrades=Upgrades(environment, transport, ledger),
+        upgrades=Upgrades(environment, transport, ledger, is_first_boot=is_first_boot),
     )
 
 

@@ -25,7 +25,7 @@ class VersionRange(Struct, frozen=True, array_like=True):
         return f"{self.lowest} to {self.highest}"
 
 
-SUPPORTED_VERSIONS = VersionRange(6, 6)
+SUPPORTED_VERSIONS = VersionRange(6, 7)
 
 
 def negotiate_version(peer_versions: VersionRange) -> int:

@@ -37,7 +37,8 @@ ALERT_RULES_PATH = Path(__file__).parents[3] / "deploy/prometheus-alerts.yml"
 def alliance(create_module_alliance):
     alliance = create_module_alliance(bank_count=2, nodes_per_bank=3, policy=create_policy())
     for bank in BANKS:
-        assert alliance.connect(bank, "admin").finalize_upgrade().active_version == CURRENT_VERSION
+        status = alliance.connect(bank, "admin").get_upgrade_status()
+        assert (status.active_version, status.next_step) == (CURRENT_VERSION, "")
     return alliance
 
 
