@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from datetime import datetime
+from datetime import UTC, datetime
 from functools import partial
 from itertools import dropwhile
 from typing import Any
@@ -53,6 +53,7 @@ from consentry.workers.interface import Engine
 
 _TASK_MODULE = "tables.mutation_tasks"
 _STALE_REMOVER_COUNT_MAX = 8
+_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
 # Receives the current version and the table's snapshot, and returns their successors.
 _Edit = Callable[[CatalogVersion, Snapshot], Awaitable[tuple[CatalogVersion, Snapshot]]]
@@ -130,9 +131,11 @@ class TableMutations:
                 # Undoing a later upsert would bring these rows back.
                 later_loads = dropwhile(lambda load: load.load_id != load_id, base.loads)
                 is_edited = base.is_edited or any(load.is_upsert for load in later_loads)
-                complete_through = await self._find_earlier_complete_through(base, original)
-                table = replace(snapshot.table, complete_through=complete_through)
-                snapshot = replace(snapshot, table=table, is_edited=is_edited)
+                append = original.append
+                previous = await self._catalog.find_snapshot(append.base_id) if append else None
+                snapshot = replace(
+                    _revert_complete_through(snapshot, base, previous), is_edited=is_edited
+                )
                 return version, await self._reset_inferred_types(snapshot)
             replaced = await self._catalog.read_snapshot(original.replaced_snapshot_id)
             _check_restorable(version, base, original, is_deleted=False)
@@ -146,6 +149,7 @@ class TableMutations:
             restored = self._derive_snapshot(
                 user, replaced, parts, removal_version=version.number + 1
             )
+            restored = _revert_complete_through(restored, base, replaced)
             restored_ids = (*version.restored_snapshot_ids, restored.table.snapshot_id)
             return replace(version, restored_snapshot_ids=restored_ids), restored
 
@@ -267,15 +271,6 @@ class TableMutations:
         snapshot = await self._catalog.read_snapshot(version.event.details["snapshot_id"])
         return snapshot.table, await delete_history(self._catalog, self._parts, version, snapshot)
 
-    async def _find_earlier_complete_through(
-        self, current: Snapshot, original: Snapshot
-    ) -> datetime | None:
-        """Return what holds without the append that created `original`. Later loads assumed it."""
-        previous = original.append and await self._catalog.find_snapshot(original.append.base_id)
-        earlier = previous.table.complete_through if previous else None
-        latest = current.table.complete_through
-        return min(earlier, latest) if earlier and latest else None
-
     async def _reset_inferred_types(self, snapshot: Snapshot) -> Snapshot:
         """Take the type from each column that got it from an append, and has no value left."""
         names, columns = snapshot.inferred_columns, snapshot.table.columns
@@ -393,6 +388,19 @@ class TableMutations:
         )
         base = replace(base, replaced_snapshot_id=None, purge=None, append=None)
         return replace(base, table=table, parts=parts, prefix_id="", edit_id="", **changes)
+
+
+def _revert_complete_through(
+    successor: Snapshot, current: Snapshot, previous: Snapshot | None
+) -> Snapshot:
+    """Give `successor` the time that holds without the load that followed `previous`.
+
+    A table without a time counts as complete, so one that has declared a time always keeps one.
+    """
+    if (latest := current.table.complete_through) is None:
+        return successor
+    earlier = (previous and previous.table.complete_through) or _EPOCH
+    return replace(successor, table=replace(successor.table, complete_through=min(earlier, latest)))
 
 
 def _check_restorable(

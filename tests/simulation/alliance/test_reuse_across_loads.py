@@ -2,12 +2,13 @@
 
 import asyncio
 from dataclasses import replace
+from datetime import UTC, datetime
 from functools import partial
 
 import pytest
 
 from consentry.consent.messages import CompareSnapshots, StopAttempts
-from consentry.wire.contract import ReuseDraft
+from consentry.wire.contract import ReuseDraft, ScheduleDraft
 from tests.support.simulator.alliance.data import TABLES
 from tests.support.simulator.alliance.flow_scenarios import require_group_size
 from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
@@ -45,6 +46,22 @@ async def run_after_loads(loads, delay_seconds=0.0, **fields):
         assert analyst.status.state == "ready"
         counts = workload.world.counts
         return bool(counts["computations with reuse"]), counts["snapshot comparisons"]
+
+
+async def run_window_after_first_declaration():
+    async with start_workload(0) as workload:
+        world, analyst = workload.world, Analyst(workload.world, REQUESTER)
+        await save_step_and_load(workload, [Load("append", is_first_declaration=True)])
+        now = world.list_machines(OWNERS[0])[0].environment.get_time()
+        world.storages[OWNERS[0]].complete_through = datetime.fromtimestamp(now - 100, UTC)
+        fields = {"schedule": ScheduleDraft("1s", "3s"), "max_runs": 1, "max_staleness": "1m"}
+        await analyst.submit(workload.create_draft(**fields))
+        run = workload.start(workload.follow_run(analyst, 1))
+        await asyncio.sleep(10)
+        world.require(not run.done(), "P4", "a window has read an incomplete table")
+        world.storages[OWNERS[0]].complete_through = datetime.fromtimestamp(now + 100, UTC)
+        await run
+        assert analyst.status.state == "ready"
 
 
 async def interrupt_buffered_comparison(interrupt, is_holder_silent):
@@ -148,6 +165,11 @@ MUTATIONS = {
         Edit(LIST_CANDIDATES, "(contract.max_staleness_seconds or 0)", "1e9"),
         partial(run_after_loads, [APPEND], delay_seconds=70, max_staleness="1m"),
         "older than a load",
+    ),
+    "missing_time_counts_as_complete": (
+        Edit("consent.approval.stale_pins:_is_complete", "current.complete", "earlier.complete"),
+        run_window_after_first_declaration,
+        "incomplete table",
     ),
     "stale_pin_skips_a_replacement": (
         Edit(

@@ -159,3 +159,21 @@ def test_complete_through_moves_back_only_with_an_undo(simulate, mode):
         assert (await undo_load(machine, table)).complete_through == second
 
     simulate(run_scenario, node_count=1)
+
+
+@pytest.mark.parametrize(
+    ("mode", "undone_index"),
+    [("append", 0), ("append", 1), ("append", 2), ("upsert", 2), ("replace", 2)],
+)
+def test_undo_never_removes_complete_through(simulate, mode, undone_index):
+    async def run_scenario(machines):
+        (machine,) = machines
+        tables = [
+            await load_rows(machine, {"id": [value]}, mode=mode, complete_through=time)
+            for value, time in enumerate([None, None, datetime(2026, 10, 1, tzinfo=UTC)])
+        ]
+        table = await undo_load(machine, tables[undone_index])
+        assert table.complete_through == datetime(1970, 1, 1, tzinfo=UTC)
+        assert (await machine.load({"id": [9]})).complete_through == table.complete_through
+
+    simulate(run_scenario, node_count=1)

@@ -8,7 +8,7 @@ from contextlib import asynccontextmanager, suppress
 from msgspec.structs import replace
 
 from consentry.consent.approval.attached_pins import list_attached_tables
-from consentry.consent.approval.children import Children, covers_window
+from consentry.consent.approval.children import Children
 from consentry.consent.approval.decisions import Assessment, Decisions, get_decision_prefix
 from consentry.consent.approval.renewals import Renewals
 from consentry.consent.approval.schemas import (
@@ -202,8 +202,6 @@ class Approvals:
         assessment = await self._decisions.assess_contract(entry)
         current_tables = await tables_future
         tables = await self._stale_pins.choose_tables(entry.contract, current_tables)
-        if entry.contract.parent is not None and not covers_window(entry.contract, member, tables):
-            tables = current_tables  # Staleness never overrides `complete_through`.
 
         decision = assessment.decision
         if decision is None and tables:

@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.resources.data import TableResources
+from consentry.contracts.standing import get_window_end
 from consentry.ir.plan import ReuseCandidate, ReuseRequest
 from consentry.ledger.interface import Record
 from consentry.ledger.requests import publish_missing_records
@@ -52,7 +53,9 @@ class StalePins:
         """Return `current`, with earlier snapshots where these let a run reuse a step."""
         if current and contract.max_staleness_seconds and contract.conditions.allows_single_values:
             with suppress(ConsentryError):  # The current snapshots are always allowed.
-                return current | await self._find_step_tables(contract, current)
+                earlier = await self._find_step_tables(contract, current)
+                if all(_is_complete(contract, earlier[name], current[name]) for name in earlier):
+                    return current | earlier
         return current
 
     async def _find_step_tables(self, contract: Contract, current: _Tables) -> _Tables:
@@ -112,6 +115,14 @@ class StalePins:
                     )
                     candidates.append((candidate, {name: tables[name] for name in names}))
         return candidates[:_PIN_COUNT_MAX]
+
+
+def _is_complete(contract: Contract, earlier: TableInfo, current: TableInfo) -> bool:
+    """Return whether the window of `contract`, if any, may read `earlier` instead of `current`."""
+    end = None if contract.parent is None else get_window_end(contract)
+    if end is None or current.complete_through is None:
+        return True
+    return earlier.complete_through is not None and earlier.complete_through.timestamp() >= end
 
 
 def _may_reuse(contract: Contract, origin: Contract) -> bool:

@@ -17,6 +17,7 @@ class Load:
     mode: str = "replace"
     passes_filter: bool = True  # False if every contract's row filter rejects all its rows
     time: float = 0.0
+    is_first_declaration: bool = False  # Earlier snapshots have no `complete_through`
 
     @property
     def is_filtered_append(self):
@@ -105,6 +106,8 @@ class FakeStorage:
         await self._reach_majority()
         loads = self._storage.list_loads(earlier_id, table.snapshot_id)
         is_edited = any(load.mode == "replace" for load in loads)
+        if any(load.is_first_declaration for load in loads):
+            table = replace(table, complete_through=None)
         return None if is_edited else replace(table, snapshot_id=earlier_id)
 
     async def find_tails(self, earlier_id, later_id):
