@@ -108,9 +108,13 @@ class RosterStore:
             previous_key = get_sequence_key(ROSTER_PREFIX, get_sequence_number(record.key) - 1)
             self._apply_record(self._ledger.get_local(previous_key))
             self._apply_record(record)
+        documents: dict[str, MemberInfo] = {}
         for version in range(1, self._current.version + 1):  # A crash may have preceded its event.
             if record := self._ledger.get_local(get_sequence_key(ROSTER_PREFIX, version)):
                 publish_missing_records(self._ledger, _create_events(record))
+                documents |= {m.name: m for m in decode(record.value, RosterVersion).members}
+        roster = self._environment.roster
+        roster.former_members |= {name: m for name, m in documents.items() if name not in roster}
 
     def get_provisioned_addresses(self) -> tuple[NodeAddress, ...]:
         """Return this member's addresses as of the creation of this node's directory."""

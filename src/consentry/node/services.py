@@ -120,7 +120,7 @@ class Services:
             resources, contracts, open_permits, older_attempts, self.witnesses
         )
         purges = Purges(resources, invalidator)
-        self.erasures = Erasures(resources, reconciliation, purges)
+        self.erasures = Erasures(resources, reconciliation, purges, self.holdings)
         self.removals = Removals(resources, invalidator, attempts, releases)
         self.hold = HoldConfirmations(resources, self.policies, older_attempts, self.witnesses)
         self.revocations = Revocations(
@@ -167,6 +167,7 @@ class Services:
             self.gateway.start,
             validity.start,
             self.holdings.start,
+            coverage.start,
             reconciliation.start,
             DeletionReports(resources, contracts).start,
             self.erasures.start,

@@ -29,6 +29,11 @@ def find_widened_term(contract: Contract, terms: ResultTerms) -> str | None:
     return None
 
 
+def create_origin_error(member: str) -> RefusedError:
+    message = f"the policy of {member} no longer approves a contract behind an attached run"
+    return RefusedError(RefusalReason.REVOKED, member, message)
+
+
 def create_attachment_error(member: str, cause: str) -> RefusedError:
     message = f"{member} does not let the contract read an attached run: {cause}"
     return RefusedError(RefusalReason.POLICY_VIOLATION, member, message)

@@ -25,6 +25,7 @@ from consentry.protocol.approving import (
 )
 from consentry.protocol.attaching import (
     create_attachment_error,
+    create_origin_error,
     find_widened_term,
     get_result_terms,
 )
@@ -153,6 +154,11 @@ def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, G
         state.has_column_limits,
         retention=list_permit_terms(attempt, state.decision, state.stored_keys),
         is_provisional=bool(conditions.pre) and state.has_fragments,
+        attached_conditions={
+            origin_id: required
+            for origin_id, decision in attached.items()
+            if (required := replace(decision.conditions, pre=())) != Conditions()
+        },
     )
     return permit, guarded
 
@@ -290,8 +296,7 @@ def _check_attached_origin(
     """Unlike a saved step, an attached run cannot be computed again, so this refuses the run."""
     issuer, origin, decision = request.issuer, approval.contract, approval.decision
     if decision is None:
-        message = f"the policy of {issuer} no longer approves a contract behind an attached run"
-        raise RefusedError(RefusalReason.REVOKED, issuer, message)
+        raise create_origin_error(issuer)
     _check_decision(issuer, request.attempt, decision, state.stored_keys)
     if request.attempt.kind == "execution":
         check_unexpired(issuer, state.now, get_coverage_end(origin))

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from consentry.consent.approval.changes import ChangeLog
 from consentry.consent.approval.decisions import get_decision_prefix
-from consentry.consent.approval.validity import find_local_decision
+from consentry.consent.approval.dependencies import find_local_decision
 from consentry.consent.contracts import Contracts
 from consentry.consent.messages import NotifyChange, Ping, ReportApprovals
 from consentry.consent.permits.issued import IssuedPermits

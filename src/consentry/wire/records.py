@@ -15,6 +15,9 @@ id, if any, as their subject.
 | `decision/<contract>/<n>` *              | `DecisionRecord`; n > 0 is a re-evaluation   |
 | `renewal/<contract>/<id>`                | Scopes being added; open until decided       |
 | `coverage/<contract>/<n>/<digest>`       | `CoverageRecord`; its time is the expiry     |
+| `coverage/scope/<kind>/<name>/<time>`    | Empty: a contract has that scope until then  |
+| `coverage/attached/<contract>/...`       | Contract id; its subject is an origin id     |
+| `migrated/scope_index`                   | Empty: older contracts have those two too    |
 | `plan/<digest>`                          | Empty: the member derived this plan itself   |
 | `origin/<origin id>`                     | Contract id                                  |
 | `frame/<frame id>`                       | `StoredFrame`                                |
@@ -84,6 +87,7 @@ AUDIT_TOPIC = "audit"
 AUDIT_INDEX_TOPIC = "audit_index"
 AUDIT_INDEX_PERIOD_SECONDS = 60.0
 ANY_RECIPIENT_TERM = "recipient=*"  # Its first period shows since when deliveries are indexed
+ATTACHED_ORIGIN_TOPIC = "attached_origin"
 CONTRACT_TOPIC = "contract"
 COVERAGE_TOPIC = "coverage"
 ESCROW_USE_TOPIC = "escrow_use"

@@ -6,12 +6,34 @@ import pytest
 
 from consentry.wire.consent import Scope
 from consentry.wire.parameter_limits import ParameterLimits
+from tests.support.simulator.alliance.dependency_scenarios import (
+    POLICY_CASES,
+    REVOCATION_CASES,
+    lower_limit_of_attached_run,
+    revoke_dependency,
+    tighten_policy_of_dependency,
+)
 from tests.support.simulator.alliance.ledger_limits import limit_ledger_operations
 from tests.support.simulator.alliance.scenarios import start_workload
 from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
 from tests.support.simulator.runner import run_simulation
 
 OWNER = OWNERS[0]
+
+
+@pytest.mark.parametrize("seed", range(len(REVOCATION_CASES)))
+def test_all_views_agree_after_a_revocation(seed):
+    run_simulation(revoke_dependency(seed))
+
+
+@pytest.mark.parametrize("seed", range(len(POLICY_CASES)))
+def test_all_views_agree_under_a_stricter_policy(seed):
+    run_simulation(tighten_policy_of_dependency(seed))
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_attached_result_must_meet_a_lowered_limit(seed):
+    run_simulation(lower_limit_of_attached_run(seed))
 
 
 @pytest.mark.parametrize("replicated_members", [(), (OWNER,)])

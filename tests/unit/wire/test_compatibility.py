@@ -19,6 +19,7 @@ from tests.support.formats import (
 # By the path of an addition: the check that keeps it from earlier releases, or why they may drop it
 GUARDED_ADDITIONS: dict[str, str] = {
     "URGENT request LedgerBatch.operations.key_prefix": "the coordinator filters the replies",
+    "signed Permit.attached_conditions": "an escrow of version 6 omits only that check",
 }
 
 FIELDS = [("name", str), ("state", Literal["a", "b"], "a"), ("count", int, 0)]

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from consentry.consent.approval.attached_pins import list_attached_tables
 from consentry.consent.approval.children import Children
 from consentry.consent.approval.decisions import Assessment, Decisions, get_decision_prefix
+from consentry.consent.approval.index_records import create_index_records
 from consentry.consent.approval.renewals import Renewals
 from consentry.consent.approval.schemas import (
     check_catalog_is_current,
@@ -333,6 +334,12 @@ class Approvals:
             records = [
                 self._contracts.create_record(entry),
                 resources.create_record(key, review, group=REVIEW_GROUP),
+                *create_index_records(
+                    entry.contract_id,
+                    (item.scope for item in review.scopes),
+                    entry.contract.attachments,
+                    review.expires_at,
+                ),
                 *create_notifications(
                     resources,
                     ("review_pending",),

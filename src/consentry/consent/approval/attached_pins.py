@@ -1,11 +1,17 @@
 """Carries the snapshots behind an attached run into the new run's pin, so a purge ends both."""
 
 from consentry.consent.approval.decisions import get_origin_key
+from consentry.consent.approval.dependencies import (
+    list_attached_origins,
+    list_guard_keys,
+    read_decisions,
+)
 from consentry.consent.contracts import Contracts
 from consentry.consent.resources.ledger import LedgerResources
 from consentry.model.encoding import decode
 from consentry.model.errors import NotFoundError
-from consentry.protocol.attaching import create_attachment_error
+from consentry.protocol.approving import check_unrevoked
+from consentry.protocol.attaching import create_attachment_error, create_origin_error
 from consentry.wire.contract import Contract
 from consentry.wire.origins import get_origin_id
 from consentry.wire.records import SlotRecord, get_slot_key
@@ -38,4 +44,17 @@ async def list_attached_tables(
             name = f"{run.table_name}.{table.removeprefix('attached.')}"
             info = TableInfo(name, (), snapshot_id, 0, 0, 0.0, "", pin.complete_through.get(table))
             tables.setdefault(snapshot_id, info)
+    if contract.attached_runs:
+        await _check_origins(resources, contract)
     return {info.name: info for info in tables.values()}
+
+
+async def _check_origins(resources: LedgerResources, contract: Contract) -> None:
+    """Refuse now what each permit would refuse, so that no run waits for a useless review."""
+    contract_ids = await list_attached_origins(resources, contract.attachments)
+    decisions = (await read_decisions(resources.ledger, contract_ids)).values()
+    stored_keys = list(await resources.ledger.read(list_guard_keys(decisions)))
+    for decision in decisions:
+        if not decision.is_approved:
+            raise create_origin_error(resources.member)
+        check_unrevoked(resources.member, decision, stored_keys)

@@ -9,14 +9,24 @@ from functools import partial
 
 from msgspec import Struct
 
+from consentry.consent.approval.approvals import REVIEW_GROUP
 from consentry.consent.resources.peers import PeerResources
-from consentry.consent.scopes import SCOPE_PREFIX
+from consentry.consent.scopes import SCOPE_PREFIX, get_review_prefix
 from consentry.ledger.interface import CLOSED_PREFIX, Record
+from consentry.model.encoding import decode
 from consentry.transport.interface import Peer, Request
-from consentry.wire.records import POLICY_PREFIX, ROSTER_PREFIX, VOID_PREFIX
+from consentry.wire.consent import Scope
+from consentry.wire.records import (
+    POLICY_PREFIX,
+    ROSTER_PREFIX,
+    VOID_PREFIX,
+    ReviewRecord,
+    ScopeRecord,
+)
 from consentry.wire.runs import get_requester
 
 _LOG_SIZE_PER_MEMBER = 1024
+_SCAN_DELAY_SECONDS = 0.5
 _SETTLING_SECONDS = 1.0  # A record reaches this replica before it is on a majority
 
 
@@ -40,6 +50,7 @@ class ChangeLog:
     def __init__(self, resources: PeerResources) -> None:
         self._resources = resources
         self._general_change_count = 0
+        self._revoked_scopes: set[Scope] = set()  # Those that no scan has taken yet
         self._counts: Counter[str] = Counter()
         self._contract_ids: defaultdict[str, deque[str]] = defaultdict(
             partial(deque, maxlen=_LOG_SIZE_PER_MEMBER)
@@ -51,15 +62,41 @@ class ChangeLog:
         def observe_general_change(_: Record) -> None:
             loop.call_later(_SETTLING_SECONDS, self._add_general_change)
 
-        for prefix in (POLICY_PREFIX, ROSTER_PREFIX, SCOPE_PREFIX, VOID_PREFIX):
+        for prefix in (POLICY_PREFIX, ROSTER_PREFIX, VOID_PREFIX):
             ledger.add_listener(prefix, observe_general_change)
-        ledger.add_listener(f"{CLOSED_PREFIX}review/", self._add_closed_review)
+        ledger.add_listener(SCOPE_PREFIX, self._observe_scope)
+        ledger.add_listener(f"{CLOSED_PREFIX}review/", self._add_review)
         self._resources.transport.register(ListChanges, self._handle_request)
 
     def _add_general_change(self) -> None:
         self._general_change_count += 1
 
-    def _add_closed_review(self, record: Record) -> None:
+    def _observe_scope(self, record: Record) -> None:
+        target = decode(record.value, ScopeRecord).target
+        if record.key == target.revocation_key:
+            if not self._revoked_scopes:
+                self._resources.tasks.start(self._add_revoked_reviews())
+            self._revoked_scopes.add(target.scope.fold_case())
+
+    async def _add_revoked_reviews(self) -> None:
+        """Concurrent revocations share one scan, and those of contracts need none."""
+        await asyncio.sleep(_SCAN_DELAY_SECONDS)
+        scopes, self._revoked_scopes = self._revoked_scopes, set()
+        await asyncio.sleep(_SETTLING_SECONDS)  # For the last of `scopes`
+        ledger = self._resources.ledger
+        if all(scope.kind == "contract" for scope in scopes):
+            for scope in sorted(scopes):
+                for record in ledger.list_open_local(REVIEW_GROUP, get_review_prefix(scope.name)):
+                    self._add_review(record)
+            return
+        async for page in ledger.iter_open_local(REVIEW_GROUP):
+            for record in page:
+                reviewed = decode(record.value, ReviewRecord).scopes  # Empty up to release 0.5.0
+                if not reviewed or any(item.scope in scopes for item in reviewed):
+                    self._add_review(record)
+
+    def _add_review(self, record: Record) -> None:
+        """`record` is a review or its closure."""
         _, contract_id, run_id = record.key.removeprefix(CLOSED_PREFIX).split("/", 2)
         if (requester := get_requester(run_id)) in self._resources.environment.roster:
             self._counts[requester] += 1

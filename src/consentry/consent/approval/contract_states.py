@@ -5,13 +5,18 @@ from msgspec.structs import replace
 
 from consentry.consent.approval.approvals import REVIEW_GROUP
 from consentry.consent.approval.decisions import Assessment, Decisions, get_decision_prefix
-from consentry.consent.approval.validity import Validity
+from consentry.consent.approval.dependencies import (
+    list_approval_dependencies,
+    list_guard_keys,
+    read_decisions,
+)
+from consentry.consent.approval.validity import Validity, describe_refusal
 from consentry.consent.contracts import SignedContract
 from consentry.consent.resources.ledger import LedgerResources
 from consentry.consent.scopes import SCOPE_PREFIX, get_review_prefix
 from consentry.ledger.interface import CLOSED_PREFIX, Record, VoidEvent
 from consentry.model.encoding import decode
-from consentry.protocol.approving import get_guard_keys
+from consentry.wire.consent import Scope
 from consentry.wire.records import (
     DecisionRecord,
     ReviewRecord,
@@ -52,6 +57,8 @@ class ContractStates:
         if decision is None:
             assessment = await self._decisions.assess_contract(entry, is_by_officer=True)
             status = await self._describe_undecided(entry, assessment, review)
+            if status.state == "pending":
+                status = await self._apply_dependencies(entry, status)
             status = replace(status, proposal=assessment.proposal)
         else:
             status = await self._describe_decided(entry, decision)
@@ -68,7 +75,7 @@ class ContractStates:
             if item.scope == assessment.revoked_scope and (
                 revocation := await self._resources.find_record(item.revocation_key)
             ):
-                return _add_revocation(ContractStatus("pending"), revocation)
+                return _add_revocation(ContractStatus("pending"), revocation, entry.contract_id)
         hold = self._resources.hold
         if hold.has_voided(entry.contract):
             await hold.refresh()  # The contract may name a hold that the local replica lacks.
@@ -80,10 +87,9 @@ class ContractStates:
                 [f"{CLOSED_PREFIX}{prefix}{entry.contract.requester}."]
             )
             return _WITHDRAWN if closures else ContractStatus("pending")
-        if ledger.get_local(CLOSED_PREFIX + review.key) is not None:
-            reviews = ledger.list_open_local(REVIEW_GROUP)
-            if not any(record.key.startswith(prefix) for record in reviews):
-                return _WITHDRAWN
+        is_closed = ledger.get_local(CLOSED_PREFIX + review.key) is not None
+        if is_closed and not ledger.list_open_local(REVIEW_GROUP, prefix):
+            return _WITHDRAWN
         return ContractStatus("pending", decode(review.value, ReviewRecord).message)
 
     async def _describe_decided(self, entry: SignedContract, record: Record) -> ContractStatus:
@@ -96,15 +102,34 @@ class ContractStates:
             return replace(status, state="rejected")
         if not decision.is_approved:
             return replace(status, state="revoked", revoked_by="policy")
-        if revocations := await self._resources.ledger.read(get_guard_keys(decision)):
-            return _add_revocation(status, min(revocations.values(), key=lambda item: item.time))
-        renewal = await self._validity.apply_current_policy(entry.contract_id, decision)
-        if not renewal.is_approved:
-            return replace(status, state="suspended", message=renewal.message)
-        return status
+        return await self._apply_dependencies(entry, status)
+
+    async def _apply_dependencies(
+        self, entry: SignedContract, status: ContractStatus
+    ) -> ContractStatus:
+        """Return `status`, which is pending or approved, unless a dependency has ended."""
+        ledger, contract_id = self._resources.ledger, entry.contract_id
+        contract_ids = await list_approval_dependencies(
+            self._resources, contract_id, entry.contract
+        )
+        decisions = {} if status.decision is None else {contract_id: status.decision}
+        decisions |= await read_decisions(ledger, contract_ids[1:])
+        if not decisions:
+            return status
+        if revocations := await ledger.read(list_guard_keys(decisions.values())):
+            earliest = min(revocations.values(), key=lambda item: item.time)
+            return _add_revocation(status, earliest, contract_id)
+        renewals = decisions
+        if status.decision is not None and all(item.is_approved for item in decisions.values()):
+            renewals = await self._validity.apply_to_dependencies(decisions)
+        if (message := describe_refusal(renewals, contract_id)) is None:
+            return status
+        if renewals == decisions:
+            return replace(status, state="revoked", message=message, revoked_by="policy")
+        return replace(status, state="suspended", message=message)
 
 
-def _add_revocation(status: ContractStatus, record: Record) -> ContractStatus:
+def _add_revocation(status: ContractStatus, record: Record, contract_id: str) -> ContractStatus:
     """`record` is the revocation of a scope, a forced recovery, or a rollback."""
     if not record.value:
         return replace(status, state="revoked", message="a rollback ended each approval")
@@ -112,7 +137,8 @@ def _add_revocation(status: ContractStatus, record: Record) -> ContractStatus:
     if record.key.startswith(SCOPE_PREFIX):
         event = decode(record.value, ScopeRecord)
         scope = event.target.scope
-        cause = "this contract was revoked" if scope.kind == "contract" else f"{scope} was revoked"
+        is_own = scope == Scope("contract", contract_id)
+        cause = "this contract was revoked" if is_own else f"{scope} was revoked"
     else:
         event, cause = decode(record.value, VoidEvent), "a forced recovery ended each approval"
     message = f"{cause}: {event.reason}" if event.reason else cause

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from consentry.consent.approval.endorsements import get_endorsement_prefix, list_endorsements
+from consentry.consent.approval.index_records import create_index_records
 from consentry.consent.approval.policies import Policies
 from consentry.consent.approval.schemas import find_rebound_column
 from consentry.consent.contracts import SignedContract
@@ -277,6 +278,9 @@ class Decisions:
                 name for term in proposal.retention for name in term.escrows
             )
         ]
+        scopes = (item.scope for item in proposal.scopes)
+        attachments = contract.attachments if contract.parent is None else ()
+        index_records += create_index_records(contract_id, scopes, attachments, coverage_end)
         if contract.reuse is not None:
             origin_key = get_origin_key(get_origin_id(contract_id))
             index_records.append(self._resources.create_record(origin_key, contract_id))

@@ -13,7 +13,7 @@ from consentry.consent.approval.decisions import get_decision_prefix
 from consentry.consent.contracts import Contracts
 from consentry.consent.resources.ledger import LedgerResources
 from consentry.consent.scopes import summarize_review
-from consentry.ledger.interface import Record
+from consentry.ledger.interface import Ledger, Record
 from consentry.model.encoding import decode
 from consentry.wire.records import ReviewRecord, ReviewSummary, get_sequence_key
 from consentry.wire.views import PendingField, PendingGroup
@@ -46,6 +46,15 @@ def _decode_review(record: Record) -> tuple[float, ReviewSummary | None, tuple[s
     return review.expires_at, review.summary, (decision_key, *revocation_keys)
 
 
+async def iter_review_pages(ledger: Ledger) -> AsyncIterator[list[Record]]:
+    """Yield all open reviews, without blocking the event loop of any node."""
+    if ledger.count_open_local(REVIEW_GROUP) <= _MAJORITY_READ_COUNT_MAX:
+        yield await ledger.list_open(REVIEW_GROUP)
+    else:
+        async for page in ledger.iter_open_local(REVIEW_GROUP):
+            yield page
+
+
 class Inbox:
     def __init__(self, resources: LedgerResources, contracts: Contracts) -> None:
         self._resources = resources
@@ -57,13 +66,11 @@ class Inbox:
         """Yield the time, id and summary of each contract that is pending by the local replica."""
         ledger, now = self._resources.ledger, self._resources.environment.get_time()
         records: dict[str, Record] = {}
-        open_records = ledger.list_open_local(REVIEW_GROUP)
-        if len(open_records) <= _MAJORITY_READ_COUNT_MAX:
-            open_records = await ledger.list_open(REVIEW_GROUP)
-        for record in open_records:
-            contract_id = record.key.split("/")[1]
-            if record.time <= records.setdefault(contract_id, record).time:
-                records[contract_id] = record
+        async for page in iter_review_pages(ledger):
+            for record in page:
+                contract_id = record.key.split("/")[1]
+                if record.time <= records.setdefault(contract_id, record).time:
+                    records[contract_id] = record
         positions = sorted((record.time, contract_id) for contract_id, record in records.items())
 
         has_record = cache(lambda key: ledger.get_local(key) is not None)

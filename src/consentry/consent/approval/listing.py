@@ -1,5 +1,8 @@
 """Lists and describes the contracts that were proposed to this member."""
 
+from collections.abc import Callable, Coroutine, Sequence
+from typing import Any, TypeVar
+
 from msgspec.structs import replace
 
 from consentry.consent.approval.contract_states import ContractStates
@@ -34,6 +37,18 @@ from consentry.wire.views import ContractInfo, PendingField, PendingGroup
 Cursor = tuple[float, str]
 
 _ALL_PENDING = PendingFilter()
+_BATCH_SIZE = 50  # Contracts that share their ledger rounds, and an iteration of the event loop
+
+_ItemT = TypeVar("_ItemT")
+
+
+async def _describe_in_batches(
+    describe: Callable[[_ItemT], Coroutine[Any, Any, ContractInfo]], items: Sequence[_ItemT]
+) -> list[ContractInfo]:
+    infos: list[ContractInfo] = []
+    for start in range(0, len(items), _BATCH_SIZE):
+        infos += await gather_or_cancel(map(describe, items[start : start + _BATCH_SIZE]))
+    return infos
 
 
 class ContractListing:
@@ -62,7 +77,7 @@ class ContractListing:
         page: dict[str, float] = {}
 
         async def describe_page() -> None:
-            infos = await gather_or_cancel(map(self.describe_contract, page))
+            infos = await _describe_in_batches(self.describe_contract, list(page))
             selected = (info for info in infos if info.state == "pending")
             pending.extend(replace(info, received_at=page[info.contract_id]) for info in selected)
             page.clear()
@@ -99,9 +114,9 @@ class ContractListing:
             if len(page) < missing_count:
                 break
             position = page[-1].time, page[-1].key
-        return await gather_or_cancel(
-            self._describe_entry(self._contracts.decode_record(record), record.time)
-            for record in records
+        return await _describe_in_batches(
+            lambda item: self._describe_entry(self._contracts.decode_record(item), item.time),
+            records,
         )
 
     async def get_contract(self, user: User, contract_id: str) -> ContractInfo:

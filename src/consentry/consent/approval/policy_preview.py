@@ -2,16 +2,17 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Mapping
 
 from consentry.consent.approval.decisions import Decisions
-from consentry.consent.approval.policies import Policies
-from consentry.consent.approval.validity import (
-    Validity,
-    find_local_decision,
-    is_in_force,
+from consentry.consent.approval.dependencies import (
+    are_in_force,
+    find_local_decisions,
+    list_approval_dependencies,
     read_decisions,
 )
+from consentry.consent.approval.policies import Policies, PolicyVersion
+from consentry.consent.approval.validity import Validity, describe_refusal, list_usable_escrows
 from consentry.consent.contracts import Contracts
 from consentry.consent.invalidation.coverage import Coverage
 from consentry.consent.permits.open_permits import PERMIT_GROUP
@@ -19,11 +20,12 @@ from consentry.consent.resources.ledger import LedgerResources
 from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import ConflictError
 from consentry.model.identity import User
-from consentry.policy.document import Policy
+from consentry.policy.document import Policy, Template
 from consentry.wire.api import AffectedContract, AffectedContracts, PolicyPreview
 from consentry.wire.records import (
     AUDIT_TOPIC,
     COVERAGE_TOPIC,
+    CoverageRecord,
     DecisionRecord,
     PermitRecord,
 )
@@ -59,23 +61,23 @@ class PolicyPreviews:
             effects[evaluation.action].append(
                 AffectedContract(entry.contract_id, entry.contract.title, evaluation.message)
             )
-        async for contract_id, approval in self._iter_approvals():
-            contract = (await self._contracts.get_contract(contract_id)).contract
-            renewal = await self._validity.preview_renewal(contract, approval, policy)
-            present = await self._validity.apply_current_policy(contract_id, approval, current)
-            if not present.is_approved:
-                if renewal.is_approved:
-                    message = "its suspension would end"
-                    effects["approve"].append(
-                        AffectedContract(contract_id, contract.title, message)
-                    )
-            elif not renewal.is_approved:
-                effects["end"].append(
-                    AffectedContract(contract_id, contract.title, renewal.message)
-                )
-            elif escrows := await self._list_dropped_escrows(contract_id, present, renewal):
-                message = f"its results at {', '.join(escrows)} would no longer be delivered"
-                effects["end"].append(AffectedContract(contract_id, contract.title, message))
+        changes: dict[str, tuple[str, str]] = {}  # The effect and its message, by public id
+        # A child differs from its parent only in its parameter values.
+        includes_children = policy.entries != current.policy.entries and any(
+            "parameters" in (item.when or "") or (isinstance(item, Template) and item.parameters)
+            for item in policy.entries
+        )
+        async for public_id, contract_id in self._iter_contract_ids(includes_children):
+            if contract_id == public_id:
+                if change := await self._preview_contract(contract_id, policy, current):
+                    changes[public_id] = change
+            elif public_id not in changes:
+                change = await self._preview_contract(contract_id, policy, current)
+                if change is not None and change[0] == "end":
+                    changes[public_id] = "end", f"some of its runs would be refused: {change[1]}"
+        for contract_id, (effect, message) in changes.items():
+            title = (await self._contracts.get_contract(contract_id)).contract.title
+            effects[effect].append(AffectedContract(contract_id, title, message))
         approved, rejected, ended = (
             AffectedContracts(len(items), tuple(items[:_LISTED_CONTRACT_COUNT_MAX]))
             for items in (effects["approve"], effects["reject"], effects["end"])
@@ -106,11 +108,39 @@ class PolicyPreviews:
                 f"{preview.ended.count}. Nothing was applied; preview it again"
             )
 
+    async def _preview_contract(
+        self, contract_id: str, policy: Policy, current: PolicyVersion
+    ) -> tuple[str, str] | None:
+        """Return the effect of `policy` on an approved contract and its message, if it has one."""
+        ledger = self._resources.ledger
+        contract_ids = await list_approval_dependencies(self._resources, contract_id)
+        if len(approvals := find_local_decisions(ledger, contract_ids)) < len(contract_ids):
+            approvals = await read_decisions(ledger, contract_ids)
+        if contract_id not in approvals or not are_in_force(ledger, approvals.values()):
+            return None
+        renewals = {}
+        for name, approval in approvals.items():
+            contract = (await self._contracts.get_contract(name)).contract
+            renewals[name] = await self._validity.preview_renewal(contract, approval, policy)
+        present = await self._validity.apply_to_dependencies(approvals, current)
+        refusal = describe_refusal(renewals, contract_id)
+        if describe_refusal(present, contract_id) is not None:
+            return ("approve", "its suspension would end") if refusal is None else None
+        if refusal is not None:
+            return "end", refusal
+        if escrows := await self._list_dropped_escrows(contract_id, present, renewals):
+            return "end", f"its results at {', '.join(escrows)} would no longer be delivered"
+        return None
+
     async def _list_dropped_escrows(
-        self, contract_id: str, approval: DecisionRecord, renewal: DecisionRecord
+        self,
+        contract_id: str,
+        approvals: Mapping[str, DecisionRecord],
+        renewals: Mapping[str, DecisionRecord],
     ) -> list[str]:
-        """Return the escrows that `renewal` omits, and that have had a permit of the contract."""
-        if not (dropped := set(approval.escrows) - set(renewal.escrows)):
+        """Return the escrows that `renewals` omit, and that have had a permit of the contract."""
+        dropped = list_usable_escrows(approvals.values()) - list_usable_escrows(renewals.values())
+        if not dropped:
             return []
         used = {
             decode(record.value, PermitRecord).attempt.escrow
@@ -120,19 +150,18 @@ class PolicyPreviews:
         }
         return sorted(dropped & used)
 
-    async def _iter_approvals(self) -> AsyncIterator[tuple[str, DecisionRecord]]:
-        """Yield each contract id whose approval is unexpired and not withdrawn."""
-        resources, ledger = self._resources, self._resources.ledger
-        seen_ids = set()
+    async def _iter_contract_ids(self, includes_children: bool) -> AsyncIterator[tuple[str, str]]:
+        """Yield the public id and the id of each contract that may have an unexpired approval."""
+        resources, seen_ids = self._resources, set()
         cursor = (resources.environment.get_time(), "")
         async for page in resources.iter_pages(COVERAGE_TOPIC, cursor=cursor):
             for record in page:
-                contract_id = record.subject  # For a child, that of its standing contract
-                if contract_id in seen_ids:
-                    continue
-                seen_ids.add(contract_id)
-                if (decision := find_local_decision(ledger, contract_id)) is None:
-                    decision = (await read_decisions(ledger, [contract_id])).get(contract_id)
-                if decision is not None and is_in_force(ledger, decision):
-                    yield contract_id, decision
-                await asyncio.sleep(0)  # Local reads do not yield to the event loop
+                contract_ids = [record.subject]  # For a child, that of its standing contract
+                if includes_children:
+                    contract_ids.append(decode(record.value, CoverageRecord).contract_id)
+                for contract_id in contract_ids:
+                    if contract_id not in seen_ids:
+                        seen_ids.add(contract_id)
+                        yield record.subject, contract_id
+                        await asyncio.sleep(0)  # Local reads do not yield to the event loop
+            await asyncio.sleep(0)

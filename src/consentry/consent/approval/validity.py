@@ -4,18 +4,20 @@ Nothing here authorizes a release: only a permit does.
 """
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from itertools import chain
 from typing import Annotated
 
 from msgspec import Meta, Struct
 from msgspec.structs import replace
 
-from consentry.consent.approval.decisions import (
-    Decisions,
-    get_decision_prefix,
-    get_origin_key,
-    is_evaluated,
+from consentry.consent.approval.decisions import Decisions, is_evaluated
+from consentry.consent.approval.dependencies import (
+    find_local_decisions,
+    list_approval_dependencies,
+    list_guard_keys,
+    read_decisions,
+    resolve_origins,
 )
 from consentry.consent.approval.policies import Policies, PolicyVersion
 from consentry.consent.approval.renewals import Renewals, describe_missing_officers
@@ -24,8 +26,6 @@ from consentry.consent.resources.ledger import LedgerResources
 from consentry.consent.resources.peers import PeerResources
 from consentry.consent.rollback.hold import create_void_error
 from consentry.consent.scopes import get_generation
-from consentry.ledger.interface import Ledger
-from consentry.model.encoding import decode
 from consentry.model.errors import ErrorInfo, NotFoundError, RefusalReason, RefusedError
 from consentry.policy.document import Policy
 from consentry.policy.evaluation import Evaluation
@@ -33,7 +33,6 @@ from consentry.protocol.approving import (
     check_approved,
     check_unexpired,
     check_unrevoked,
-    get_guard_keys,
     renew_approval,
 )
 from consentry.protocol.issuing import check_escrow
@@ -62,21 +61,20 @@ class PreviewDeliveries(Request[dict[int, DeliveryPreview]], frozen=True):
     is_final: bool = False
 
 
-def find_local_decision(ledger: Ledger, contract_id: str) -> DecisionRecord | None:
-    record = ledger.get_last_local(get_decision_prefix(contract_id))
-    return None if record is None else decode(record.value, DecisionRecord)
+def list_usable_escrows(approvals: Iterable[DecisionRecord]) -> set[str]:
+    """Return the escrows that all of `approvals` allow. There must be at least one approval."""
+    return set.intersection(*(set(item.escrows) for item in approvals))
 
 
-async def read_decisions(ledger: Ledger, contract_ids: Iterable[str]) -> dict[str, DecisionRecord]:
-    """Return a majority's latest decisions. The local replica may lag, or fail to store them."""
-    records = await ledger.read_last(list(map(get_decision_prefix, contract_ids)))
-    return {item.key.split("/")[1]: decode(item.value, DecisionRecord) for item in records.values()}
-
-
-def is_in_force(ledger: Ledger, decision: DecisionRecord, ignored_key: str = "") -> bool:
-    """Return whether `decision` is an approval that no local record but `ignored_key` withdraws."""
-    keys = (key for key in get_guard_keys(decision) if key != ignored_key)
-    return decision.is_approved and not any(map(ledger.get_local, keys))
+def describe_refusal(decisions: Mapping[str, DecisionRecord], contract_id: str) -> str | None:
+    """Return why `decisions`, those of the dependencies of `contract_id`, allow it no run."""
+    for name, decision in decisions.items():
+        if not decision.is_approved:
+            prefix = "" if name == contract_id else f"it depends on contract {name}, and "
+            return prefix + decision.message
+    if not list_usable_escrows(decisions.values()):
+        return "none of its escrows is trusted for each contract that it depends on"
+    return None
 
 
 async def is_void(resources: LedgerResources, contracts: Contracts, contract_id: str) -> bool:
@@ -166,6 +164,16 @@ class Validity:
             contract, approval, current.policy, has_new_uses=contract is not entry.contract
         )
 
+    async def apply_to_dependencies(
+        self, approvals: Mapping[str, DecisionRecord], current: PolicyVersion | None = None
+    ) -> dict[str, DecisionRecord]:
+        """Call `apply_current_policy` for each of `approvals`, which are by contract id."""
+        current = current or await self._policies.get_policy()
+        return {
+            contract_id: await self.apply_current_policy(contract_id, approval, current)
+            for contract_id, approval in approvals.items()
+        }
+
     async def _record_renewal(self, contract_id: str, policy_version: int) -> DecisionRecord:
         entry = await self._contracts.get_contract(contract_id)
         return await self._renewals.get_current_approval(entry, policy_version)
@@ -190,9 +198,10 @@ class Validity:
                 continue
             conditions, is_provisional, is_revoked = Conditions(), False, False
             try:
-                for contract_id, decision in lineage.items():
+                for decision in lineage.values():
                     check_approved(member, decision)
                     check_unrevoked(member, decision, stored_keys)
+                for contract_id, decision in lineage.items():
                     if request.is_final:
                         renewal = await self._record_renewal(contract_id, current.version)
                     else:
@@ -215,14 +224,18 @@ class Validity:
         return previews
 
     async def _read_lineages(self, request: PreviewDeliveries) -> list[list[str]]:
-        """Return, for each result, the ids of its contract and its origins."""
-        ledger = self._resources.ledger
-        keys = [get_origin_key(item) for _, origin_ids, _ in request.results for item in origin_ids]
-        origins = await ledger.read(list(dict.fromkeys(keys)))
+        """Return, for each result, the dependencies of its contract and of its origins."""
+        resources = self._resources
+        origin_ids = (item for _, ids, _ in request.results for item in ids)
+        origins = await resolve_origins(resources, origin_ids)
+        dependencies: dict[str, list[str]] = {}
         lineages = []
-        for contract_id, origin_ids, _ in request.results:
-            records = filter(None, map(origins.get, map(get_origin_key, origin_ids)))
-            lineages.append([contract_id, *(decode(record.value, str) for record in records)])
+        for contract_id, ids, _ in request.results:
+            sources = [contract_id, *filter(None, map(origins.get, ids))]
+            for name in sources:
+                if name not in dependencies:
+                    dependencies[name] = await list_approval_dependencies(resources, name)
+            lineages.append([item for name in sources for item in dependencies[name]])
         return lineages
 
     async def _read_state(
@@ -233,12 +246,11 @@ class Validity:
         The reads share one round if the local replica has the latest decisions.
         """
         ledger = self._resources.ledger
-        local_decisions = (find_local_decision(ledger, item) for item in contract_ids)
-        keys = {key for item in filter(None, local_decisions) for key in get_guard_keys(item)}
+        keys = list_guard_keys(find_local_decisions(ledger, contract_ids).values())
         decisions, records, current = await asyncio.gather(
             read_decisions(ledger, contract_ids),
-            ledger.read(sorted(keys)),
+            ledger.read(keys),
             self._policies.get_policy(),
         )
-        other_keys = {key for item in decisions.values() for key in get_guard_keys(item)} - keys
+        other_keys = set(list_guard_keys(decisions.values())).difference(keys)
         return decisions, [*records, *await ledger.read(sorted(other_keys))], current

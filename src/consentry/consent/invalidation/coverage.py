@@ -1,21 +1,33 @@
 """What a revocation scope matches, so that a misspelled one is not acknowledged."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterable
+from contextlib import nullcontext
 
 from msgspec.structs import replace
 
 from consentry.consent.approval.approvals import REVIEW_GROUP
 from consentry.consent.approval.decisions import get_decision_prefix
+from consentry.consent.approval.dependencies import (
+    are_in_force,
+    find_local_decisions,
+    list_approval_dependencies,
+    list_attaching_ids,
+    list_guard_keys,
+    read_decisions,
+)
+from consentry.consent.approval.inbox import iter_review_pages
+from consentry.consent.approval.index_records import INDEXED_SCOPE_KINDS
 from consentry.consent.approval.policies import Policies
-from consentry.consent.approval.validity import find_local_decision, is_in_force, read_decisions
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.invalidation.holdings import list_covered_contracts
+from consentry.consent.invalidation.scope_index import ScopeIndex
 from consentry.consent.resources.data import TableResources
 from consentry.consent.resources.ledger import LedgerResources
 from consentry.consent.scopes import (
     get_generation,
     get_pending_generation,
+    get_review_prefix,
     is_omitted_escrow,
     list_escrow_scopes,
     list_reviewed_scopes,
@@ -28,12 +40,11 @@ from consentry.model.errors import InvalidRequestError, NotFoundError
 from consentry.policy.document import Policy
 from consentry.policy.evaluation import evaluate_limits
 from consentry.policy.expressions import list_string_literals
-from consentry.protocol.approving import get_guard_keys, is_covered
+from consentry.protocol.approving import is_covered
 from consentry.runtime.tasks import wait_for_first
 from consentry.wire.consent import MEMBER_SCOPE_KINDS, Scope
 from consentry.wire.records import (
-    COVERAGE_TOPIC,
-    CoverageRecord,
+    ReviewRecord,
     ScopeGeneration,
     get_scope_prefix,
 )
@@ -43,6 +54,8 @@ _LISTED_CONTRACT_COUNT_MAX = 100
 # How long the report may delay an acknowledgment, if it reads one page of approvals or several
 _REPORT_TIMEOUT_SECONDS = 1.0
 _LONG_REPORT_TIMEOUT_SECONDS = 0.05
+_REPORTED_REVIEW_COUNT_MAX = 1000  # With more, only the revocation of a contract has a report
+_SCANNING_REPORT_COUNT_MAX = 4  # At once, so that their pages delay no other revocation
 # `submit` returns before the proposal reaches the approvers. The sum is below the time after which
 # a client repeats an unrecorded revocation at another node.
 _ARRIVAL_DELAYS_SECONDS = (0.05, 0.1, 0.25, 0.6)
@@ -53,6 +66,11 @@ class Coverage:
         self._resources = resources
         self._contracts = contracts
         self._policies = policies
+        self._index = ScopeIndex(resources, contracts)
+        self._report_slots = asyncio.Semaphore(_SCANNING_REPORT_COUNT_MAX)
+
+    def start(self) -> None:
+        self._index.start()
 
     async def check_scope(self, scope: Scope, *, is_in_advance: bool) -> None:
         """Raise `NotFoundError` if `scope` matches nothing, unless `is_in_advance` is set."""
@@ -66,12 +84,27 @@ class Coverage:
                 await asyncio.sleep(delay_seconds)
                 if await self._is_known(scope):
                     return
+        if scope.kind in (*INDEXED_SCOPE_KINDS, "retention"):
+            await self._index.add_missing_records()
+            if await self._is_known(scope):
+                return
         names = await self._list_declared_names(scope)
         hint = f" ({suggest_name(scope.name, names)})" if names else ""
         raise NotFoundError(
             f"{scope} matches no contract, rule or template of {member}{hint}; nothing was "
             "revoked. To block its future use, revoke it in advance (in_advance, --in-advance)"
         )
+
+    async def create_report(
+        self, target: ScopeGeneration, on_page: Callable[[], object]
+    ) -> RevocationPreview | None:
+        """Like `describe_coverage`, but return None instead of reading a long inbox."""
+        ledger, is_scan = self._resources.ledger, target.scope.kind != "contract"
+        if is_scan and ledger.count_open_local(REVIEW_GROUP) > _REPORTED_REVIEW_COUNT_MAX:
+            return None
+        async with self._report_slots if is_scan else nullcontext():
+            with ledger.expedite_operations():
+                return await self.describe_coverage(target, on_page=on_page)
 
     async def describe_coverage(
         self,
@@ -80,31 +113,57 @@ class Coverage:
         on_page: Callable[[], object] = bool,
     ) -> RevocationPreview:
         """Return the approved and the pending contracts that a revocation of `target` ends."""
-        covered = await list_covered_contracts(self._resources, target, on_page)
-        covered = [item for item in covered if not item.is_child]
-        pending = [entry async for entry in self.iter_pending(target.scope)]
-        approved = [item for item in covered if await self._is_ended_by(item.contract_id, target)]
+        families = await list_covered_contracts(self._resources, target, on_page)
+        titles: dict[str, str] = {}
+        for items in families.values():  # A standing contract stands for its children.
+            listed = [item for item in items if not item.is_child] or items
+            titles |= {item.contract_id: item.title for item in listed}
+        pending = {
+            entry.contract_id: entry.contract.title
+            async for entry in self.iter_pending(target.scope)
+        }
+        approved = {
+            contract_id: title
+            for contract_id, title in titles.items()
+            if await self._is_ended_by(contract_id, target)
+        }
+        covered_ids = {item.contract_id for items in families.values() for item in items}
+        for contract_id in await list_attaching_ids(self._resources, covered_ids):
+            if contract_id in titles or contract_id in pending:
+                continue
+            if not await self._is_ended_by(contract_id, target):
+                continue
+            title = (await self._contracts.get_contract(contract_id)).contract.title
+            if await read_decisions(self._resources.ledger, [contract_id]):
+                approved[contract_id] = title
+            elif await anext(self.iter_pending(Scope("contract", contract_id)), None):
+                pending[contract_id] = title
         limit = _LISTED_CONTRACT_COUNT_MAX
         return RevocationPreview(
             len(approved),
-            tuple((item.contract_id, item.title) for item in approved[:limit]),
+            tuple(approved.items())[:limit],
             open_permit_count,
             len(pending),
-            tuple((entry.contract_id, entry.contract.title) for entry in pending[:limit]),
+            tuple(pending.items())[:limit],
         )
 
     async def _is_ended_by(self, contract_id: str, target: ScopeGeneration) -> bool:
         """A coverage record may belong to a proposal that was not chosen."""
         ledger = self._resources.ledger
-        decision = find_local_decision(ledger, contract_id)
-        if decision is None or not is_covered(decision.scopes, target):
-            decision = (await read_decisions(ledger, [contract_id])).get(contract_id)
-            keys = get_guard_keys(decision) if decision else []
-            if set(await ledger.read(keys)) - {target.revocation_key}:
+        contract_ids = await list_approval_dependencies(self._resources, contract_id)
+        decisions = find_local_decisions(ledger, contract_ids)
+
+        def has_scope() -> bool:
+            return any(is_covered(item.scopes, target) for item in decisions.values())
+
+        await asyncio.sleep(0)  # Local reads do not yield to the event loop
+        if contract_id not in decisions or not has_scope():
+            decisions = await read_decisions(ledger, contract_ids)
+            stored = await ledger.read(list_guard_keys(decisions.values()))
+            if set(stored) - {target.revocation_key}:
                 return False
-        return decision is None or (
-            is_covered(decision.scopes, target)
-            and is_in_force(ledger, decision, ignored_key=target.revocation_key)
+        return not decisions or (
+            has_scope() and are_in_force(ledger, decisions.values(), target.revocation_key)
         )
 
     async def _is_known(self, scope: Scope) -> bool:
@@ -119,16 +178,11 @@ class Coverage:
         record = (await resources.ledger.read_last([prefix])).get(prefix)
         if get_generation(scope, record)[1]:  # A repeated request continues the wait
             return True
-        if scope.kind == "contract":
-            return False
+        if scope.kind in MEMBER_SCOPE_KINDS:
+            return scope.name in resources.environment.roster.former_members
         if scope.kind == "retention":  # Escrows may still hold the outputs of a dropped table.
             scope = Scope("table", scope.name)
-        cursor = (resources.environment.get_time(), "")
-        async for page in resources.iter_pages(COVERAGE_TOPIC, cursor=cursor):
-            approvals = (decode(record.value, CoverageRecord) for record in page)
-            if any(item.scope.fold_case() == scope for a in approvals for item in a.scopes):
-                return True
-        return await anext(self.iter_pending(scope), None) is not None
+        return scope.kind in INDEXED_SCOPE_KINDS and await self._index.is_used(scope)
 
     async def _is_approver(self, contract_id: str) -> bool:
         """A member that only hosts a contract issues no permit that a revocation could stop."""
@@ -151,10 +205,8 @@ class Coverage:
     async def iter_pending(self, scope: Scope | None = None) -> AsyncIterator[SignedContract]:
         """Yield the contracts in `scope`, or in any, that an officer can still decide."""
         resources, policy = self._resources, self._policies.get_known_policy().policy
-        reviews = await resources.ledger.list_open(REVIEW_GROUP)
-        for contract_id, review in {item.key.split("/")[1]: item for item in reviews}.items():
-            if scope is not None and scope.kind == "contract" and scope.name != contract_id:
-                continue
+        for contract_id, review in (await self._list_reviews(scope)).items():
+            await asyncio.sleep(0)  # Local reads do not yield to the event loop
             if resources.ledger.get_last_local(get_decision_prefix(contract_id)) is not None:
                 continue
             entry = await self._contracts.get_contract(contract_id)
@@ -176,7 +228,27 @@ class Coverage:
                 and not any(self._has_ended(review, item, scope) for item in scopes)
             ):
                 yield entry
-            await asyncio.sleep(0)  # Local reads do not yield to the event loop
+
+    async def _list_reviews(self, scope: Scope | None) -> dict[str, Record]:
+        """Return, by contract id, an open review of each contract that may have `scope`."""
+        ledger = self._resources.ledger
+        reviews: dict[str, Record] = {}
+
+        def add_reviews(records: Iterable[Record]) -> None:
+            reviews.update((record.key.split("/")[1], record) for record in records)
+
+        def may_have_scope(record: Record) -> bool:
+            if scope is None or scope.kind in MEMBER_SCOPE_KINDS:  # A policy may add an escrow.
+                return True
+            reviewed = decode(record.value, ReviewRecord).scopes
+            return not reviewed or any(item.scope == scope for item in reviewed)
+
+        if scope is not None and scope.kind == "contract":
+            add_reviews(await ledger.list_open(REVIEW_GROUP, get_review_prefix(scope.name)))
+        else:
+            async for page in iter_review_pages(ledger):
+                add_reviews(filter(may_have_scope, page))
+        return reviews
 
     def _has_ended(self, review: Record, scope: Scope, ignored_scope: Scope | None) -> bool:
         """A revocation of `ignored_scope` counts only once it has been reinstated."""
@@ -193,12 +265,7 @@ class CoverageReport:
     ) -> None:
         self._page_count = 0
         self._is_long = asyncio.Event()
-
-        async def describe_coverage() -> RevocationPreview:
-            with resources.ledger.expedite_operations():
-                return await coverage.describe_coverage(target, on_page=self._count_page)
-
-        self._task = resources.tasks.start(describe_coverage())
+        self._task = resources.tasks.start(coverage.create_report(target, self._count_page))
 
     def _count_page(self) -> None:
         self._page_count += 1

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from msgspec import Struct
 from msgspec.structs import replace
 
-from consentry.consent.invalidation.holdings import list_escrows_for_deletion
+from consentry.consent.invalidation.holdings import Holdings, list_escrows_for_deletion
 from consentry.consent.invalidation.purges import Purges
 from consentry.consent.invalidation.reconciliation import Reconciliation
 from consentry.consent.messages import DeleteDerivedData, ListHoldings
@@ -44,8 +44,13 @@ class _EscrowOutcome(Struct, frozen=True):
 
 class Erasures:
     def __init__(
-        self, resources: PeerResources, reconciliation: Reconciliation, purges: Purges
+        self,
+        resources: PeerResources,
+        reconciliation: Reconciliation,
+        purges: Purges,
+        holdings: Holdings,
     ) -> None:
+        self._holdings = holdings
         self._purges = purges
         self._resources = resources
         self._reconciliation = reconciliation
@@ -87,7 +92,9 @@ class Erasures:
             for _ in range(_PAGE_COUNT_MAX):
                 listing = ListHoldings(cursor, PAGE_SIZE_MAX, request.snapshot_ids, now)
                 page = await call_member(transport, escrow, listing)
-                results += (holding for holding in page if holding.kind == "result")
+                results += (
+                    self._holdings.name_parent(item) for item in page if item.kind == "result"
+                )
                 if len(page) < PAGE_SIZE_MAX:
                     return _EscrowOutcome(step_count, results)
                 cursor = page[-1].position

@@ -2,15 +2,20 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import nullcontext
 from functools import partial
-from itertools import cycle
+from itertools import chain, cycle
 
 from msgspec.structs import replace
 
-from consentry.consent.approval.validity import find_local_decision, read_decisions
-from consentry.consent.contracts import Contracts
+from consentry.consent.approval.dependencies import (
+    find_local_decisions,
+    list_approval_dependencies,
+    list_attaching_ids,
+    read_decisions,
+)
+from consentry.consent.contracts import Contracts, get_contract_key
 from consentry.consent.messages import DeleteDerivedData, ListHoldings
 from consentry.consent.notifications import notify_requester
 from consentry.consent.resources.ledger import LedgerResources
@@ -21,6 +26,7 @@ from consentry.model.encoding import decode
 from consentry.model.identity import User
 from consentry.protocol.approving import is_covered
 from consentry.runtime.tasks import gather_or_cancel, retry_while_unavailable
+from consentry.wire.consent import Scope
 from consentry.wire.dependencies import Dependency
 from consentry.wire.records import (
     COVERAGE_TOPIC,
@@ -35,52 +41,79 @@ _DELETION_BATCH_SIZE = 100
 _DELETION_CONCURRENCY = 3  # A batch spends most of its time waiting for writes that are not urgent.
 _DELETION_GROUP = "pending_deletion"
 _LISTING_TIMEOUT_SECONDS = 5.0
+_SCAN_COUNT_MAX = 2  # Of all approvals at once, so that their pages delay no other revocation
 _SWEEP_INTERVAL_SECONDS = 60.0
 
 
 async def list_covered_contracts(
     resources: LedgerResources, target: ScopeGeneration, on_page: Callable[[], object] = bool
-) -> list[CoverageRecord]:
-    """Return the unexpired approvals that a revocation of `target` withdraws.
+) -> dict[str, list[CoverageRecord]]:
+    """Return the unexpired approvals with the scope `target`, and their children, by public id.
 
     Unless `target` is one contract, this reads all of the member's unexpired approvals.
     """
-    contract_id = target.scope.name if target.scope.kind == "contract" else None
-    cursor = (resources.environment.get_time(), "")
-    covered: dict[str, CoverageRecord] = {}
-    async for page in resources.iter_pages(COVERAGE_TOPIC, subject=contract_id, cursor=cursor):
+    families: defaultdict[str, dict[str, CoverageRecord]] = defaultdict(dict)
+    covered_ids = set()
+    async for page in _iter_coverage_pages(resources, target.scope):
         on_page()
         for record in page:
             item = decode(record.value, CoverageRecord)
             if is_covered(item.scopes, target):
-                # A renewal omits the escrows that are no longer trusted.
-                escrows = covered.get(item.contract_id, item).escrows + item.escrows
-                covered[item.contract_id] = replace(item, escrows=tuple(dict.fromkeys(escrows)))
-    return list(covered.values())
+                covered_ids.add(item.contract_id)
+            elif not item.is_child:  # A child lacks the scopes that its parent has gained since.
+                continue
+            family = families[record.subject]
+            # A renewal keeps the scopes of the escrows that are no longer trusted.
+            escrows = family.get(item.contract_id, item).escrows
+            escrows += tuple(s.scope.name for s in item.scopes if s.scope.kind == "escrow")
+            family[item.contract_id] = replace(
+                item, escrows=tuple(dict.fromkeys(escrows)), scopes=()
+            )
+    return {
+        public_id: items
+        for public_id, family in families.items()
+        if (items := [family[key] for key in family if {key, public_id} & covered_ids])
+    }
 
 
-async def list_escrows(resources: LedgerResources, extra_seconds: float = 0.0) -> list[str]:
-    """Return the members that may still store objects under this member's approvals.
+async def _iter_coverage_pages(
+    resources: LedgerResources, scope: Scope
+) -> AsyncIterator[list[Record]]:
+    contract_id, now = None, resources.environment.get_time()
+    if scope.kind == "contract":
+        contract_id = scope.name
+        record = await resources.find_record(get_contract_key(contract_id))
+        if record is not None and not record.topic:  # A child, whose subject is its parent
+            records = await resources.ledger.read_last([f"{COVERAGE_TOPIC}/{contract_id}/"])
+            yield [item for item in records.values() if item.time >= now]
+            return
+    async for page in resources.iter_pages(COVERAGE_TOPIC, subject=contract_id, cursor=(now, "")):
+        yield page
 
-    Includes those that have left the roster, and those of `extra_seconds` ago.
-    """
-    environment = resources.environment
-    pages = resources.iter_pages(
-        ESCROW_USE_TOPIC, cursor=(environment.get_time() - extra_seconds, "")
-    )
-    escrows = {decode(record.value, str) async for page in pages for record in page}
-    if resources.hold.may_have_lost_objects:
-        escrows.update(member.name for member in environment.roster)
-    return sorted(escrows)
+
+async def _read_use_ends(resources: LedgerResources) -> dict[str, float]:
+    """Return the time until which an approval names each escrow. It reads one record of each."""
+    roster = resources.environment.roster
+    names = await resources.read_member_names()
+    names.update(roster.former_members, (member.name for member in roster))
+    records = await resources.ledger.read_last([f"{ESCROW_USE_TOPIC}/{n}/" for n in sorted(names)])
+    return {decode(record.value, str): record.time for record in records.values()}
 
 
 async def list_escrows_for_deletion(
     resources: PeerResources, extra_seconds: float = 0.0
 ) -> list[str]:
-    """Like `list_escrows`, and every earlier one in the roster if the clock may be ahead."""
-    escrows, environment = set(await list_escrows(resources, extra_seconds)), resources.environment
+    """Return the members that may still store objects under this member's approvals.
+
+    Includes those that have left the roster, those of `extra_seconds` ago, and every earlier one
+    in the roster if the clock may be ahead.
+    """
+    ends, environment = await _read_use_ends(resources), resources.environment
     now = environment.get_time()
-    earlier = {name for name in await list_escrows(resources, now) if name in environment.roster}
+    escrows = {name for name, end in ends.items() if end >= now - extra_seconds}
+    if resources.hold.may_have_lost_objects:
+        escrows.update(member.name for member in environment.roster)
+    earlier = {name for name in ends if name in environment.roster}
     if earlier - escrows and not await resources.confirmed_time.has_passed(
         now - CLOCK_SKEW_SECONDS_MAX
     ):
@@ -120,6 +153,7 @@ class Holdings:
         self._repeated_keys: set[str] = set()  # Pending deletions that this node is repeating
         # By escrow. A slow one makes repeats accumulate, which must not delay new deletions.
         self._repeat_locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._scan_slots = asyncio.Semaphore(_SCAN_COUNT_MAX)
         self.reconcile_escrows: Callable[[], Awaitable[None]] | None = None
 
     def start(self) -> None:
@@ -148,9 +182,10 @@ class Holdings:
         holdings = [holding for reply in replies.values() for holding in reply]
         holdings.sort(key=lambda holding: holding.position, reverse=True)
         unavailable = [escrow for escrow in requests if escrow not in replies]
-        return list(map(self._name_parent, holdings[:limit])), unavailable
+        return list(map(self.name_parent, holdings[:limit])), unavailable
 
-    def _name_parent(self, holding: Holding) -> Holding:
+    def name_parent(self, holding: Holding) -> Holding:
+        """Return `holding` with the ids that users see, if it belongs to a child."""
         if (
             public_id := self._contracts.find_public_id(holding.contract_id)
         ) == holding.contract_id:
@@ -160,12 +195,13 @@ class Holdings:
     async def request_deletions(self, target: ScopeGeneration, is_repeat: bool = False) -> None:
         """Tell requesters and escrows of a revocation. Safety does not depend on this."""
         resources = self._resources
-        covered = await retry_while_unavailable(
-            resources.environment.random, lambda: list_covered_contracts(resources, target)
-        )
+        async with nullcontext() if target.scope.kind == "contract" else self._scan_slots:
+            covered = await retry_while_unavailable(
+                resources.environment.random, lambda: list_covered_contracts(resources, target)
+            )
         by_requester: dict[str, list[str]] = {}
         by_escrow: dict[str, list[Dependency]] = {}
-        for item in covered:
+        for item in chain.from_iterable(covered.values()):
             by_requester.setdefault(item.requester, []).append(item.contract_id)
             for escrow in (
                 item.escrows if await self._is_withdrawn(item.contract_id, target) else ()
@@ -173,6 +209,8 @@ class Holdings:
                 by_escrow.setdefault(escrow, []).append(Dependency("contract", item.contract_id))
         for requester, contract_ids in by_requester.items():
             notify_requester(resources, requester, contract_ids)
+        if by_requester and not is_repeat:
+            resources.tasks.start(self._notify_attaching(chain(*by_requester.values())))
 
         async def delete_at_escrow(escrow: str, dependencies: list[Dependency]) -> None:
             async with self._repeat_locks[escrow] if is_repeat else nullcontext():
@@ -182,20 +220,30 @@ class Holdings:
         tasks = [resources.tasks.start(delete_at_escrow(*item)) for item in by_escrow.items()]
         await asyncio.gather(*tasks, return_exceptions=True)
 
+    async def _notify_attaching(self, origins: Iterable[str]) -> None:
+        """An escrow deletes the results of these contracts by their origins."""
+        for contract_id in await list_attaching_ids(self._resources, origins):
+            requester = (await self._contracts.get_contract(contract_id)).contract.requester
+            notify_requester(self._resources, requester, [contract_id])
+
     async def _is_withdrawn(self, contract_id: str, target: ScopeGeneration) -> bool:
         """A deletion is final, and a coverage record may be of a proposal that was not chosen."""
         ledger, random = self._resources.ledger, self._resources.environment.random
+        contract_ids = await retry_while_unavailable(
+            random, partial(list_approval_dependencies, self._resources, contract_id)
+        )
 
-        def is_withdrawal(decision: DecisionRecord | None) -> bool:
-            return decision is not None and (
-                not decision.is_approved or is_covered(decision.scopes, target)
+        def has_withdrawal(decisions: Mapping[str, DecisionRecord]) -> bool:
+            return any(
+                not item.is_approved or is_covered(item.scopes, target)
+                for item in decisions.values()
             )
 
         await asyncio.sleep(0)  # Local reads do not yield to the event loop
-        if is_withdrawal(find_local_decision(ledger, contract_id)):
+        if has_withdrawal(find_local_decisions(ledger, contract_ids)):
             return True
-        read = partial(read_decisions, ledger, [contract_id])
-        return is_withdrawal((await retry_while_unavailable(random, read)).get(contract_id))
+        read = partial(read_decisions, ledger, contract_ids)
+        return has_withdrawal(await retry_while_unavailable(random, read))
 
     async def _sweep_deletions(self) -> None:
         environment = self._resources.environment

@@ -9,8 +9,13 @@ from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 
+from consentry.consent.approval.dependencies import (
+    are_in_force,
+    find_local_decisions,
+    list_approval_dependencies,
+)
 from consentry.consent.approval.policies import Policies
-from consentry.consent.approval.validity import find_local_decision, is_in_force, is_void
+from consentry.consent.approval.validity import is_void
 from consentry.consent.contracts import Contracts
 from consentry.consent.invalidation.holdings import (
     Holdings,
@@ -97,9 +102,13 @@ class Reconciliation:
         ledger = self._resources.ledger
         match item.kind:
             case "contract":
-                if (decision := find_local_decision(ledger, item.name)) is not None:
-                    return not is_in_force(ledger, decision)
-                return await is_void(self._resources, self._contracts, item.name)
+                contract_ids = await list_approval_dependencies(self._resources, item.name)
+                decisions = find_local_decisions(ledger, contract_ids)
+                if not are_in_force(ledger, decisions.values()):
+                    return True
+                return item.name not in decisions and await is_void(
+                    self._resources, self._contracts, item.name
+                )
             case "retention":
                 target = ScopeGeneration(Scope(item.kind, item.name), item.generation)
                 return ledger.get_local(target.revocation_key) is not None

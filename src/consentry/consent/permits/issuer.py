@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from contextlib import suppress
 from dataclasses import dataclass
 
-from consentry.consent.approval.decisions import get_origin_key
+from consentry.consent.approval.dependencies import list_approval_dependencies, resolve_origins
 from consentry.consent.approval.policies import Policies, PolicyVersion
 from consentry.consent.approval.renewals import Renewals
 from consentry.consent.contracts import Contracts, SignedContract
@@ -122,7 +122,7 @@ class Permits:
             state = IssuerState(
                 decision=decision,
                 epoch=resources.hold.epoch,
-                origins=await self._find_origins(attempt, policy.version),
+                origins=await self._find_origins(entry, attempt, policy.version),
                 now=resources.environment.get_time(),
                 pin=pin,
                 plan_id=plan.plan_id if plan else "",
@@ -225,19 +225,23 @@ class Permits:
         return decode(record.value, Outcome) if record else None
 
     async def _find_origins(
-        self, attempt: Attempt, policy_version: int
+        self, entry: SignedContract, attempt: Attempt, policy_version: int
     ) -> dict[str, OriginApproval]:
         """Return the attempt's origins that this member approved. It cannot resolve the others."""
+        resources = self._resources
+        if not (contract_ids := await resolve_origins(resources, attempt.origin_ids)):
+            return {}
+        required_ids = await list_approval_dependencies(
+            resources, entry.contract_id, entry.contract
+        )
         origins = {}
-        for origin_id in attempt.origin_ids:
-            record = await self._resources.find_record(get_origin_key(origin_id))
-            if record is not None:
-                entry = await self._contracts.get_contract(decode(record.value, str))
-                decision = None
-                with suppress(RefusedError):
-                    is_optional = attempt.kind == "execution"  # The escrow can recompute the step.
-                    decision = await self._renewals.get_current_approval(
-                        entry, policy_version, is_optional=is_optional
-                    )
-                origins[origin_id] = OriginApproval(entry.contract, decision)
+        for origin_id, contract_id in contract_ids.items():
+            origin, decision = await self._contracts.get_contract(contract_id), None
+            # The escrow can recompute a step. Any other refusal is reported, so it is recorded.
+            is_optional = attempt.kind == "execution" and contract_id not in required_ids
+            with suppress(RefusedError):
+                decision = await self._renewals.get_current_approval(
+                    origin, policy_version, is_optional=is_optional
+                )
+            origins[origin_id] = OriginApproval(origin.contract, decision)
         return origins

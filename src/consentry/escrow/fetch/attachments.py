@@ -28,7 +28,7 @@ from consentry.protocol.attaching import (
     find_widened_term,
     get_result_terms,
 )
-from consentry.protocol.releasing import are_origins_permitted
+from consentry.protocol.releasing import are_origins_permitted, check_attached_conditions
 from consentry.runtime.tasks import gather_or_cancel
 from consentry.runtime.timings import enter_phase
 from consentry.transport.hedging import rank_from_node
@@ -128,6 +128,8 @@ class AttachedInputs:
             cause = "an approver of a contract behind it has not permitted this one"
         if cause is not None:
             raise create_attachment_error(resources.member, cause)
+        permits = self._execution.held.permits
+        check_attached_conditions(origins, permits, result.conditions, result.row_count)
         try:
             await resources.blobs.ensure_local(result.blob)
         except NotFoundError:

@@ -97,7 +97,7 @@ class Channel:
             return
         byte_count = round_count = 0
         while round_count < len(self.rounds) and byte_count < MESSAGE_BYTES_MAX:
-            byte_count += estimate_bytes(self.rounds[round_count].get_payload()) + 2048
+            byte_count += self.rounds[round_count].estimate_bytes()
             round_count += 1
         rounds, self.rounds = self.rounds[:round_count], self.rounds[round_count:]
         operations = [round_.operation for round_ in rounds]

@@ -14,7 +14,9 @@ from consentry.ledger.messages import (
     ListOpen,
     Operation,
     Outcome,
+    Query,
     Rejection,
+    estimate_bytes,
 )
 from consentry.model.errors import UnavailableError
 from consentry.runtime.tasks import Backoff
@@ -22,6 +24,8 @@ from consentry.runtime.tasks import Backoff
 # How long a round waits for the remaining replicas after a majority has answered inconclusively.
 GRACE_SECONDS = 0.04
 ATTEMPT_COUNT_MAX = 13  # Of inconclusive or contended rounds, for one operation
+_OPERATION_OVERHEAD_BYTES = 2048
+_KNOWN_KEY_OVERHEAD_BYTES = 12  # Its length and its checksum
 
 
 class Failure(Enum):
@@ -96,6 +100,12 @@ class Round:
         if isinstance(operation, ListOpen):
             return operation.revocations
         return ()
+
+    def estimate_bytes(self) -> int:
+        """Return the operation's size in a batch, with the keys that a query lists as known."""
+        known_keys = self.operation.known if isinstance(self.operation, Query) else {}
+        key_bytes = sum(map(len, known_keys)) + _KNOWN_KEY_OVERHEAD_BYTES * len(known_keys)
+        return estimate_bytes(self.get_payload()) + key_bytes + _OPERATION_OVERHEAD_BYTES
 
     def get_stored_records(self) -> Sequence[Record]:
         """Return the records that this finished round has stored on a quorum."""

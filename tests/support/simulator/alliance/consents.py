@@ -23,6 +23,7 @@ class PolicyTerms:
     retaining_escrows: tuple[str, ...] = ()  # They may retain all tables, for `RETAINED_PURPOSE`
     postconditions: tuple[str, ...] = ()
     condition: str | None = None  # The rule also needs it. Only its scenario checks that.
+    rule_name: str = RULE_NAME
 
     def add_condition(self, condition):
         return replace(self, condition=condition)
@@ -35,7 +36,7 @@ def create_policy(terms):
         conditions["post"] = list(terms.postconditions)
     when = " || ".join(f'contract.purpose == "{name}"' for name in terms.purposes) or "false"
     when = f"({when}) && {terms.condition}" if terms.condition else when
-    rule = {"name": RULE_NAME, "when": when, "action": "approve", "conditions": conditions}
+    rule = {"name": terms.rule_name, "when": when, "action": "approve", "conditions": conditions}
     rule["allow_join_keys"] = rule["allow_standing"] = True
     policy = {"trusted_escrows": list(terms.trusted_escrows), "host_for": ["*"], "rules": [rule]}
     if terms.retaining_escrows:

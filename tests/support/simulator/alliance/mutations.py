@@ -6,6 +6,7 @@ Where two checks enforce the same rule, the entry removes both.
 from tests.support.simulator.alliance import (
     attachment_scenarios,
     delegation,
+    dependency_scenarios,
     escrow_mutations,
     lease_scenarios,
     purge_scenarios,
@@ -37,6 +38,7 @@ def _omit_evidence(name):
 
 
 MUTATIONS = {
+    **dependency_scenarios.MUTATIONS,
     **escrow_mutations.MUTATIONS,
     **lease_scenarios.MUTATIONS,
     **purge_scenarios.MUTATIONS,

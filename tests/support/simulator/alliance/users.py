@@ -177,8 +177,10 @@ class Analyst:
     async def submit(self, draft):
         await self._call(lambda gateway: gateway.submit(ANALYST, draft, self._key))
 
-    async def start_run(self, contract_id):
-        await self._call(lambda gateway: gateway.start_run(ANALYST, contract_id, self._key))
+    async def start_run(self, contract_id, **options):
+        await self._call(
+            lambda gateway: gateway.start_run(ANALYST, contract_id, self._key, **options)
+        )
 
     def create_follower(self, status):
         """Return the analyst of a later run of this standing contract."""
