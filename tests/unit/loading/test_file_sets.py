@@ -11,7 +11,6 @@ import polars
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from moto.server import ThreadedMotoServer
 from pyiceberg.catalog.sql import SqlCatalog
 
 from consentry import InvalidRequestError
@@ -192,27 +191,6 @@ def test_iceberg_directory_has_its_latest_version_whatever_the_hint(tmp_path, hi
     (directory / "version-hint.text").write_text(hint)
     assert read_rows(directory / "v9.metadata.json") != EXPECTED
     assert read_rows(tmp_path / "n/t") == EXPECTED
-
-
-@pytest.fixture
-def s3_endpoint(monkeypatch):
-    """The explicit endpoint and credentials keep each library from looking elsewhere."""
-    server = ThreadedMotoServer("127.0.0.1", 0, verbose=False)
-    server.start()
-    endpoint = "http://{}:{}".format(*server.get_host_and_port())
-    for name, value in {
-        "ENDPOINT_URL": endpoint,
-        "ENDPOINT_URL_S3": endpoint,
-        "ACCESS_KEY_ID": "key",
-        "SECRET_ACCESS_KEY": "secret",
-        "REGION": "us-east-1",
-        "DEFAULT_REGION": "us-east-1",
-        "EC2_METADATA_DISABLED": "true",
-        "ALLOW_HTTP": "true",
-    }.items():
-        monkeypatch.setenv(f"AWS_{name}", value)
-    yield endpoint
-    server.stop()
 
 
 def test_s3_has_every_kind_of_source(tmp_path, s3_endpoint):

@@ -3,12 +3,15 @@
 import datetime
 from decimal import Decimal
 
+import boto3
 import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from consentry import InvalidRequestError
 from tests.unit.loading.conversion import convert
+from tests.unit.loading.lake_tables import register_in_delta, register_in_iceberg
 
 # A SchemaElement's converted_type and logicalType, in Thrift's compact protocol
 STRING_ANNOTATION, ENUM_ANNOTATION = bytes.fromhex("25004c1c0000"), bytes.fromhex("25084c4c0000")
@@ -97,3 +100,69 @@ def test_parquet_file_may_lack_a_column_of_any_type(parquet_path):
     duckdb.execute(write_rows.format(", v", directory / "b.parquet"))
     sql_type, values = convert(directory / "b.parquet")["v"]
     assert convert(directory)["v"] == (sql_type, [None, *values])
+
+
+def upload_file(path):
+    client = boto3.client("s3")
+    client.create_bucket(Bucket="equivalence")
+    client.upload_file(path, "equivalence", key := str(path).lstrip("/"))
+    return f"s3://equivalence/{key}"
+
+
+def test_parquet_file_loads_alike_from_s3(parquet_path, s3_endpoint):
+    url = upload_file(parquet_path)
+    assert convert(url) == convert(url.rpartition("/")[0]) == convert(parquet_path)
+
+
+INEXACT_LAKE_CASES = {"nanoseconds", "int96_nanoseconds", "legacy_date"}
+NESTED_NULL_CASES = {"null_list_of_structs", "null_map_of_structs"}
+
+
+@pytest.mark.parametrize(
+    ("register_file", "refused_cases"),
+    [
+        (register_in_delta, INEXACT_LAKE_CASES),
+        (register_in_iceberg, INEXACT_LAKE_CASES | NESTED_NULL_CASES | {"int96_year_9999"}),
+    ],
+    ids=["delta", "iceberg"],
+)
+@pytest.mark.parametrize(
+    "case",
+    sorted({"boolean", "padded_text", "int96_year_9999"} | INEXACT_LAKE_CASES | NESTED_NULL_CASES),
+)
+def test_lake_table_loads_like_its_file_or_is_refused(tmp_path, register_file, refused_cases, case):
+    PARQUET_CASES[case][0](path := tmp_path / "a.parquet")
+    if case in refused_cases:
+        with pytest.raises(InvalidRequestError, match=r"a\.parquet: .* would not read exactly"):
+            convert(register_file(path))
+    else:
+        assert convert(register_file(path)) == convert(path)
+
+
+CSV_CASES = {
+    "padded": b"account\nNO01 \n NO02\n",
+    "blank_last_line": b"account\nNO01\nNO02\n\n",
+    "decimals": b"name,amount\na,900.50\nb,10000.00\nc,95.00\n",
+    "semicolons": b"Name;Amount (EUR)\na;1.234,50\nb;2,00\n",
+    "line_ends": b"account,n\r\nNO01,1\nNO02,2\r\n",
+    "leading_zeros": b"account\n0047\n48\n",
+    "rounded": b"account,n\n1.23457E+22,1\n",
+    "cp1252": "name,n\nMüller,1\n".encode("cp1252"),
+    "no_header": b"47110815\n47110816\n",
+    "camel_case_date_name": b"n,BookingDate\n1,13-01-26\n",
+}
+
+
+def convert_or_refuse(source):
+    try:
+        return convert(source)
+    except InvalidRequestError:
+        return None
+
+
+@pytest.mark.parametrize("case", CSV_CASES)
+def test_csv_file_loads_alike_from_every_source(tmp_path, s3_endpoint, case):
+    (path := tmp_path / "a.csv").write_bytes(CSV_CASES[case])
+    expected = convert_or_refuse(path)
+    for source in (tmp_path, f"{tmp_path}/*.csv", upload_file(path)):
+        assert convert_or_refuse(source) == expected

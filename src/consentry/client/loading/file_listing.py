@@ -1,0 +1,197 @@
+"""Lists the files of a directory, an S3 prefix or a glob. No file is omitted without an error."""
+
+import glob
+import os
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from fnmatch import fnmatchcase
+from itertools import takewhile
+from pathlib import Path, PurePosixPath
+from typing import NamedTuple
+
+import pyarrow.fs
+from fsspec import AbstractFileSystem
+from fsspec.implementations.arrow import ArrowFSWrapper
+
+from consentry.model.errors import InvalidRequestError
+
+FileVersion = tuple[int, ...]
+
+_FILE_COUNT_MAX = 20_000
+_BACKUP_SUFFIXES = ("~", ".bak", ".old", ".orig", ".tmp", ".part", ".partial")
+
+
+class _Entry(NamedTuple):
+    path: str
+    is_directory: bool
+    version: FileVersion  # Empty unless it is a regular file
+
+
+def get_depth(file_system: AbstractFileSystem, root: str) -> int:
+    """Return how many leading components of a file's name the user has spelled out."""
+    parts = root.split("/")
+    if file_system.exists(root):
+        return len(parts)
+    start = len(Path.cwd().parts) if root.startswith(f"{Path.cwd()}/") else 0
+    return start + len(list(takewhile(lambda part: not glob.has_magic(part), parts[start:])))
+
+
+def list_files(file_system: AbstractFileSystem, root: str, location: str) -> dict[str, FileVersion]:
+    """Return the data files that `root` selects, sorted by name."""
+    versions = _list_versions(file_system, root)
+    _check_plain_files(file_system, versions)
+    if not versions:
+        raise InvalidRequestError(f"{location} names no data file")
+    if len(versions) > _FILE_COUNT_MAX:
+        raise InvalidRequestError(
+            f"{location} has over {_FILE_COUNT_MAX:,} files. Load them in parts"
+        )
+    first_names: dict[str, str] = {}
+    for name, version in versions.items():
+        if name.lower().endswith(_BACKUP_SUFFIXES):
+            raise InvalidRequestError(f"{name} is a backup or unfinished. Omit it with a glob")
+        if not version:
+            raise InvalidRequestError(f"{name} is a broken link or no regular file")
+        real_name = name if isinstance(file_system, ArrowFSWrapper) else os.path.realpath(name)
+        if (first := first_names.setdefault(real_name, name)) != name:
+            raise InvalidRequestError(
+                f"{first} and {name} are the same file. Select one with a glob"
+            )
+    return versions
+
+
+def check_files_unchanged(
+    file_system: AbstractFileSystem, root: str, versions: Mapping[str, FileVersion]
+) -> None:
+    """A job that rewrites the files one by one would otherwise give a mix of two exports."""
+    current_versions = _list_versions(file_system, root)
+    for name, version in versions.items():
+        if current_versions.get(name) != version:
+            raise InvalidRequestError(f"{name} changed during the load. Nothing was loaded")
+
+
+def _list_versions(file_system: AbstractFileSystem, root: str) -> dict[str, FileVersion]:
+    parts, depth = root.split("/"), get_depth(file_system, root)
+    directory = "/".join(parts[:depth]) or "/"
+    entries = _iter_matches(file_system, directory, parts[depth:])
+    return {entry.path: entry.version for entry in sorted(entries)}
+
+
+def _iter_matches(
+    file_system: AbstractFileSystem, directory: str, patterns: Sequence[str]
+) -> Iterator[_Entry]:
+    """Yield the files that `patterns` match, and those below a directory that they match.
+
+    The globs of fsspec and of the standard library skip links or unreadable directories.
+    """
+    if not patterns or patterns[0] == "**":
+        for entry in _iter_files(file_system, directory):
+            parts = entry.path[len(directory) :].strip("/").split("/")
+            if _is_match(parts, patterns) or _is_broken_link(entry):
+                yield entry
+        return
+    for entry in _list_entries(file_system, directory, is_recursive=False):
+        if fnmatchcase(entry.path.rpartition("/")[2], patterns[0]):
+            if entry.is_directory:
+                yield from _iter_matches(file_system, entry.path, patterns[1:])
+            elif len(patterns) == 1 or _is_broken_link(entry):
+                yield entry
+
+
+def _is_broken_link(entry: _Entry) -> bool:
+    """Its target may be a directory of matching files, on a volume that is not mounted."""
+    return not entry.version and not os.path.exists(entry.path)
+
+
+def _is_match(parts: Sequence[str], patterns: Sequence[str]) -> bool:
+    """Return whether `patterns` match the first components of `parts`."""
+    if not patterns or not parts:
+        return not patterns
+    if patterns[0] == "**":
+        return _is_match(parts, patterns[1:]) or _is_match(parts[1:], patterns)
+    return fnmatchcase(parts[0], patterns[0]) and _is_match(parts[1:], patterns[1:])
+
+
+def _iter_files(
+    file_system: AbstractFileSystem, directory: str, parents: tuple[str, ...] = ()
+) -> Iterator[_Entry]:
+    if isinstance(file_system, ArrowFSWrapper):
+        entries = _list_entries(file_system, directory, is_recursive=True)
+        yield from (entry for entry in entries if not entry.is_directory)
+        return
+    if (real_path := os.path.realpath(directory)) in parents:
+        raise InvalidRequestError(f"{directory} links to a directory that contains it")
+    for entry in _list_entries(file_system, directory, is_recursive=False):
+        if entry.is_directory:
+            yield from _iter_files(file_system, entry.path, (*parents, real_path))
+        else:
+            yield entry
+
+
+def _list_entries(
+    file_system: AbstractFileSystem, directory: str, *, is_recursive: bool
+) -> list[_Entry]:
+    """Omit hidden names, such as `_SUCCESS`. Only S3 supports `is_recursive`."""
+    if isinstance(file_system, ArrowFSWrapper):
+        entries = _iter_objects(file_system.fs, directory, is_recursive)
+    else:
+        entries = _iter_local_entries(directory)
+    return [
+        entry
+        for entry in entries
+        if not any(
+            part.startswith((".", "_")) and "=" not in part
+            for part in entry.path[len(directory) :].split("/")
+        )
+    ]
+
+
+def _iter_local_entries(directory: str) -> Iterator[_Entry]:
+    for path in Path(directory).iterdir() if os.path.isdir(directory) else ():
+        if path.is_file():
+            status = path.stat()
+            yield _Entry(str(path), False, (status.st_ino, status.st_size, status.st_mtime_ns))
+        else:
+            yield _Entry(str(path), path.is_dir(), ())
+
+
+def _iter_objects(s3: pyarrow.fs.FileSystem, prefix: str, is_recursive: bool) -> Iterator[_Entry]:
+    """In S3, a name can be both an object and a prefix."""
+    selector = pyarrow.fs.FileSelector(prefix, allow_not_found=True, recursive=is_recursive)
+    entries = s3.get_file_info(selector)
+    prefixes = {entry.path for entry in entries if not entry.is_file}
+    for entry in entries:
+        if entry.is_file and "//" in entry.path:
+            raise InvalidRequestError(f"cannot read {entry.path}: its key has an empty component")
+        if not is_recursive and not entry.path[len(prefix) :].strip("/"):
+            list(_iter_objects(s3, prefix, is_recursive=True))  # Raises for a key with `//`
+        elif not entry.is_file:
+            yield _Entry(entry.path, True, ())
+        # Hadoop marks a directory with an empty object.
+        elif entry.size or not (entry.path in prefixes or entry.path.endswith("_$folder$")):
+            yield _Entry(entry.path, False, (entry.size, entry.mtime_ns))
+
+
+def _check_plain_files(file_system: AbstractFileSystem, names: Collection[str]) -> None:
+    """Refuse the files of a table with a log, which include deleted or uncommitted rows."""
+    for directory in sorted({parent for name in names for parent in PurePosixPath(name).parents}):
+        if not directory.name:
+            continue
+        if (
+            file_system.isdir(f"{directory}/_delta_log")
+            or file_system.isdir(f"{directory}/.hoodie")
+            or _has_iceberg_metadata(file_system, f"{directory}/metadata")
+        ):
+            raise InvalidRequestError(
+                f"{directory} is a Delta, Iceberg or Hudi table, whose files are not its rows. "
+                "Load a Delta table's directory, or an Iceberg table's current .metadata.json"
+            )
+        if file_system.isdir(f"{directory}/_spark_metadata"):
+            raise InvalidRequestError(
+                f"{directory} is the output of a Spark streaming query, whose files are not its "
+                "rows: only _spark_metadata lists the committed ones. Export it with a batch query"
+            )
+
+
+def _has_iceberg_metadata(file_system: AbstractFileSystem, directory: str) -> bool:
+    names = file_system.ls(directory, detail=False) if file_system.isdir(directory) else ()
+    return any(name.endswith(".metadata.json") for name in names)

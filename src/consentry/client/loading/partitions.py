@@ -1,0 +1,117 @@
+"""Adds the `key=value` directories of a file's name to its rows, without changing a value."""
+
+import re
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Sequence
+from dataclasses import replace
+from decimal import Decimal
+from itertools import takewhile
+from urllib.parse import unquote
+
+import pyarrow
+from duckdb import DuckDBPyConnection
+
+from consentry.client.loading.options import CsvOptions
+from consentry.client.loading.pieces import Piece, TextKind
+from consentry.client.loading.text_forms import NUMBER_FORMS, Form, classify_text
+from consentry.model.errors import InvalidRequestError
+from consentry.model.sql import quote_literal
+
+_NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
+_PLAIN_PATTERN = re.compile(r"\d+|-[1-9]\d*|\d{4}-\d\d-\d\d|[A-Za-z]\w*", re.ASCII)
+_NUMBER_PATTERN = re.compile(r"-?(0|[1-9]\d*)(\.\d+)?", re.ASCII)
+_DATE_PATTERN = re.compile(r"\d{4}-\d\d-\d\d")
+_CONVERTED_FORMS = NUMBER_FORMS | {Form.PLUS_INTEGER, Form.POINT_GROUPS}
+
+
+def add_partitions(
+    connection: DuckDBPyConnection, pieces: Sequence[Piece], depth: int, options: CsvOptions
+) -> list[Piece]:
+    """Add the `key=value` directories below `depth`, and those directly above it, as columns."""
+    partitions = [list(_iter_partitions(piece.file_name, depth)) for piece in pieces]
+    values_by_key: dict[str, set[str]] = defaultdict(set)
+    for items in partitions:
+        for key, value in items:
+            values_by_key[key] |= set() if value in (None, *options.null_values) else {str(value)}
+    kinds = {key: _choose_kind(connection, items, options) for key, items in values_by_key.items()}
+    results = []
+    for piece, items in zip(pieces, partitions, strict=True):
+        for key, value in items:
+            if names := [name for name in piece.table.column_names if name.lower() == key.lower()]:
+                piece = _compare_column(connection, piece, names[0], value, options)
+            else:
+                text = pyarrow.scalar(None if value in options.null_values else value, "string")
+                table = piece.table.append_column(key, pyarrow.repeat(text, len(piece.table)))
+                piece = replace(
+                    piece, table=table, text_kinds={**piece.text_kinds, key: kinds[key]}
+                )
+        results.append(piece)
+    return results
+
+
+def _iter_partitions(name: str, depth: int) -> Iterator[tuple[str, str | None]]:
+    parts = name.split("/")[:-1]
+    above = list(takewhile(lambda part: "=" in part, reversed(parts[:depth])))
+    for key, separator, text in (part.partition("=") for part in parts[depth - len(above) :]):
+        try:
+            if separator:
+                value = None if text == _NULL_PARTITION else unquote(text, errors="strict")
+                yield unquote(key), value
+        except UnicodeError as error:
+            raise InvalidRequestError(f"{name}: {error}") from None
+
+
+def _choose_kind(
+    connection: DuckDBPyConnection, values: Collection[str], options: CsvOptions
+) -> TextKind:
+    """A program names the directories, so their values are not spelled as in a spreadsheet.
+
+    They stay text if a type would drop spaces or punctuation, or make two of them equal.
+    """
+    if len({value.lower() for value in values}) < len(values):
+        return "string"
+    if all(map(_PLAIN_PATTERN.fullmatch, values)):
+        return "cell"
+    if any(not value or value != value.strip(" ") for value in values):
+        return "string"
+    rows = connection.execute(
+        f"SELECT DISTINCT {classify_text('value', options)} FROM unnest(?) AS t(value)",
+        [list(values)],
+    ).fetchall()
+    forms = {Form(form) for (form,) in rows}
+    if not forms & _CONVERTED_FORMS:
+        return "cell"
+    is_number = Form.DATE_FORMAT not in forms and all(map(_NUMBER_PATTERN.fullmatch, values))
+    return "number" if is_number and len(set(map(Decimal, values))) == len(values) else "string"
+
+
+def _compare_column(
+    connection: DuckDBPyConnection, piece: Piece, name: str, value: str | None, options: CsvOptions
+) -> Piece:
+    """Return `piece`, with a problem if its column `name` contradicts the directory's `value`."""
+    column = piece.table[name]
+    literal = "NULL::VARCHAR" if value is None else quote_literal(value)
+    text = "trim(v, ' ')" if piece.text_kinds.get(name) == "cell" else "v::VARCHAR"
+    tests = [f"v::VARCHAR = {literal}", f"{text} = {literal}"]
+    if value in (None, "", *options.null_values):  # Hive and Spark write '' as the NULL partition.
+        null_values = ", ".join(map(quote_literal, ["", *options.null_values]))
+        tests.append(f"coalesce({text}, '') IN ({null_values})")
+    if piece.text_kinds.get(name) in ("cell", "number"):  # As in `month=01`
+        tests.append(f"TRY_CAST(v AS DECIMAL(38,18)) = TRY_CAST({literal} AS DECIMAL(38,18))")
+    elif column.type not in (pyarrow.null(), pyarrow.string(), pyarrow.large_string()):
+        tests.append(f"v = TRY(cast_to_type({literal}, v))")
+    if _DATE_PATTERN.fullmatch(value or ""):  # The day of a time
+        tests.append(f"left({text}, 11) IN ({literal} || ' ', {literal} || 'T')")
+    connection.register("partition_column", pyarrow.table({"v": column}))
+    rows = connection.execute(
+        f"SELECT v::VARCHAR FROM partition_column WHERE ({' OR '.join(tests)}) IS NOT TRUE LIMIT 1"
+    ).fetchall()
+    connection.unregister("partition_column")
+    if not rows:
+        return piece
+    stored, stated = ("NULL" if item is None else repr(item[:80]) for item in (rows[0][0], value))
+    problem = (
+        f"{piece.file_name} has {stored} where its directory's name states {stated}. Rename the "
+        "directories to load both"
+    )
+    return replace(piece, problems={**piece.problems, name: problem})
