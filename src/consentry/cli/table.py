@@ -62,7 +62,8 @@ def table() -> None:
 @click.option(
     "--complete-through",
     metavar="TIME",
-    help="Declare that the table has all its rows before this ISO 8601 time. Default zone: UTC.",
+    help="Declare that the table has all its rows before this ISO 8601 time. Without an offset, it "
+    "is in --time-zone, or else in UTC.",
 )
 @click.option(
     "--schema",

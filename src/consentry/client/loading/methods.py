@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable, Generator, Mapping, Sequence
 from contextlib import suppress
 from datetime import datetime
 from secrets import token_hex
-from typing import TYPE_CHECKING, TypeVar
+from typing import TYPE_CHECKING, Any, TypeVar
 
 import aiohttp
 
@@ -62,6 +62,16 @@ def get_latest_load(name: str, loads: Sequence[LoadInfo]) -> LoadInfo:
     return loads[0]
 
 
+def _apply_time_zone(complete_through: Any, time_zone: str) -> datetime | None:
+    """`complete_through` is valid. `time_zone` applies unless it has a UTC offset."""
+    from consentry.client.loading.time_zones import convert_complete_through
+
+    text = complete_through if isinstance(complete_through, str) else complete_through.isoformat()
+    if (time := datetime.fromisoformat(text)).tzinfo is None:
+        time = convert_complete_through(time, time_zone)
+    return normalize_complete_through(time)
+
+
 class TableMethods(ClientBase):
     async def list_tables(self) -> list[TableInfo]:
         """Return the member's own tables, with their columns and row counts."""
@@ -99,11 +109,14 @@ class TableMethods(ClientBase):
         removed. `on_progress` is called from other threads.
 
         An upsert replaces the rows whose `key` columns equal those of a new row, and adds the other
-        new rows. `complete_through` declares that the table then has all its rows before that time.
+        new rows. `complete_through` declares that the table then has all its rows before that time,
+        which is in `time_zone` if it has no offset, and in UTC without either.
         """
         name = normalize_table_name(name)
         check_load_key(mode, key_names := [key] if isinstance(key, str) else key or ())
         declared_time = normalize_complete_through(complete_through)
+        if declared_time is not None and time_zone is not None:
+            declared_time = await run_in_thread(_apply_time_zone, complete_through, time_zone)
         if not isinstance(schema or {}, Mapping):
             raise InvalidRequestError("schema must map column names to DuckDB types")
         table = await self._find_table(name) if mode != "replace" else None

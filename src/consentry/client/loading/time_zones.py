@@ -1,8 +1,11 @@
 """Converts local times to instants. No time zone is ever assumed."""
 
+from datetime import UTC, datetime, timedelta
+
 import duckdb
 
 from consentry.model.errors import InvalidRequestError
+from consentry.model.sql import quote_literal
 
 ZONED_TYPE = "TIMESTAMP WITH TIME ZONE"
 ZONED_TYPE_IDS = frozenset({ZONED_TYPE.lower(), "timestamptz_ns"})
@@ -28,6 +31,22 @@ def check_time_zone(connection: duckdb.DuckDBPyConnection, time_zone: str) -> No
         raise InvalidRequestError(
             f"{time_zone=} is not UTC or a name of the form Area/City, such as Europe/Berlin"
         )
+
+
+def convert_complete_through(local_time: datetime, time_zone: str) -> datetime:
+    """Return the instant of a load's `complete_through`, by the rules of the times in its rows."""
+    with duckdb.connect(config={"threads": 1, "async_threads": 0}) as connection:
+        check_time_zone(connection, time_zone)
+        instant = convert_local_time("$time::TIMESTAMP", quote_literal(time_zone))
+        [(microseconds,)] = connection.execute(
+            f"SELECT epoch_us({instant})", {"time": local_time.isoformat()}
+        ).fetchall()
+    if microseconds is None:
+        raise InvalidRequestError(
+            f"complete_through={local_time.isoformat()} occurs twice or not at all in {time_zone=} "
+            "because of daylight saving time. Add its UTC offset, as in 2026-10-25T02:30+02:00"
+        )
+    return datetime.fromtimestamp(0, UTC) + timedelta(microseconds=microseconds)
 
 
 def convert_local_time(timestamp: str, zone: str) -> str:
