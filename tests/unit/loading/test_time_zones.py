@@ -69,3 +69,19 @@ def test_offsets_and_times_around_a_clock_change():
 def test_time_without_one_meaning_is_refused(data, options, expected_message):
     with pytest.raises(InvalidRequestError, match=expected_message):
         convert(data, **options)
+
+
+@pytest.mark.parametrize("offset", ["+99:99", "+01:60", "-2400", "+24"])
+@pytest.mark.parametrize(
+    ("template", "options"),
+    [
+        ("2026-01-02T03:04:05{}", {}),
+        ("2026-01-02 03:04:05 {}", {}),
+        ("[2026-01-02T03:04:05{}]", {"schema": {"t": "TIMESTAMPTZ[]"}}),
+        ("13/01/2026 03:04:05{}", {"date_format": "%d/%m/%Y %H:%M:%S%z"}),
+    ],
+)
+def test_impossible_offset_is_refused(template, options, offset):
+    assert ZONED_TYPE in convert(f"t\n{template.format('+14:00')}\n".encode(), **options)["t"][0]
+    with pytest.raises(InvalidRequestError, match="line 2, column 't'"):
+        convert(f"t\n{template.format(offset)}\n".encode(), **options)

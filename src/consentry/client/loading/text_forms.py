@@ -55,7 +55,9 @@ ROUNDED_PROBLEM = (
     "may be a number that a spreadsheet has rounded. Export it again, or declare the column as "
     "DOUBLE or VARCHAR in schema"
 )
-OFFSET_PATTERN = r"(Z|[-+]\d\d(:?\d\d)?| UTC)"
+_OFFSET_HOURS = r"[-+]([01]\d|2[0-3])"  # As in RFC 3339. DuckDB would accept +99:99.
+OFFSET_PATTERN = rf"(Z|{_OFFSET_HOURS}(:?[0-5]\d)?| UTC)"
+_INVALID_OFFSET = r":\d\d([.,]\d+)? ?[-+](2[4-9]|[3-9]\d|\d\d:?[6-9])"  # After a time of day
 
 _SPACING_CHARACTERS = " '\u2019\u00a0\u202f"
 _CLOCK = r"\d\d?:\d\d(:\d\d(\.\d{1,6}0*)?)?"  # TIMESTAMP has microsecond resolution
@@ -76,7 +78,7 @@ _TIME_SPECIFIER_PATTERN = re.compile(r"%-?[HIMSTXcfgn]")
 _DAY = r"\d{4}(-\d\d?-\d\d?|/\d\d?/\d\d?)"
 _YEAR_FIRST = rf"{_DAY}([T ]{_CLOCK})?"
 _ZONED = rf"\d{{4}}-\d\d-\d\d[T ]{_CLOCK}{OFFSET_PATTERN}"
-_SPACED_OFFSET = rf"\d{{4}}-\d\d-\d\d[T ]{_CLOCK} [-+]\d\d:?\d\d"
+_SPACED_OFFSET = rf"\d{{4}}-\d\d-\d\d[T ]{_CLOCK} {_OFFSET_HOURS}:?[0-5]\d"
 _ZONE_NAME = r"[A-Za-z]+(/[A-Za-z][\w+-]*)+"
 # By type id. For other text, a cast drops or assumes an offset, or drops a date or digits.
 EXACT_PATTERNS = {
@@ -320,6 +322,8 @@ def _parse_date_format(value: str, date_format: str, sql_type: str) -> str:
         return f"coalesce({', '.join(parsers)})"
 
     value = _require_all_digits(value, date_format)
+    if "%z" in date_format:
+        value = f"CASE WHEN NOT regexp_matches({value}, '{_INVALID_OFFSET}') THEN {value} END"
     if "%z" not in date_format.lower() and (offset := _find_literal_offset(date_format)):
         return f"TRY_CAST({parse_text(value)}::VARCHAR || '{offset}' AS {sql_type})"
     if "%Z" not in date_format:
