@@ -12,6 +12,7 @@ from consentry.ir.plan import Column, Parameter, PlanRequest, TableSchema
 from consentry.model.errors import InvalidContractError
 from consentry.planner.distribution.planning import create_stage_plan, find_hash_keys
 from consentry.planner.frontend.aliases import TableKey
+from consentry.planner.frontend.attached_numbers import check_attached_numbers
 from consentry.planner.frontend.binding import check_bound_values, report_sql_errors
 from consentry.planner.frontend.constants import check_literals, run_checks
 from consentry.planner.frontend.name_bindings import find_variable_binding
@@ -74,6 +75,8 @@ def plan_shape(shape: ShapeRequest, has_draft_checks: bool) -> ShapePlan:
 def find_draft_checks(request: PlanRequest) -> DraftChecks:
     """Raise `InvalidContractError` for invalid SQL or literals, and return the remaining checks."""
     queries = analyze_request(request)
+    for query in queries:
+        check_attached_numbers(query)
     types = {name.lower(): type_name for name, type_name in request.parameter_types}
     return DraftChecks(
         tuple(check for query in queries for check in check_literals(query, types)),

@@ -1,0 +1,181 @@
+"""Refuses a comparison that converts a text column to match an attachment's numbers.
+
+A list of digit-only accounts is inferred as numbers, so 47110815 would also match '0047110815'.
+"""
+
+import re
+from collections.abc import Iterable, Sequence
+from typing import Literal, NamedTuple, NoReturn
+
+from consentry.dialect.bound_expressions import convert_type
+from consentry.dialect.bound_plans import convert_plan
+from consentry.dialect.database import Json
+from consentry.dialect.syntax import replace_nodes
+from consentry.ir.expressions import Expression, UnsupportedError
+from consentry.ir.plan import ATTACHED_SCHEMA
+from consentry.ir.relations import (
+    Aggregate,
+    Extend,
+    Filter,
+    Join,
+    Opaque,
+    Project,
+    Recursion,
+    Relation,
+    Scan,
+    SetOperation,
+    WorkingTable,
+    list_relations,
+)
+from consentry.model.errors import InvalidContractError
+from consentry.planner.frontend.requests import AnalyzedQuery
+
+_IMPLICIT_CAST = "__implicit_text_cast"
+_TEXT_PATTERN = re.compile("VARCHAR|JSON")
+_NUMBER_PATTERN = re.compile(r"\b(U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DECIMAL|FLOAT|DOUBLE)\b")
+
+
+class _Origin(NamedTuple):
+    """A column from which a value derives. `converted` is text that the binder cast to a number."""
+
+    kind: Literal["text", "converted", "attached_number"]
+    name: str
+
+
+_Origins = frozenset[_Origin]
+
+
+def check_attached_numbers(query: AnalyzedQuery) -> None:
+    """Raises `InvalidContractError`."""
+    bound = query.bound
+    numbers = [
+        f"{ATTACHED_SCHEMA}.{table.table}.{column.name}"
+        for table in bound.tables
+        for column in table.columns
+        if table.owner == ATTACHED_SCHEMA and _NUMBER_PATTERN.search(column.type)
+    ]
+    if not numbers:
+        return
+    sql = bound.form.sql.encode()
+    if not (cast_ids := [id(node) for node in bound.plan_nodes if _is_implicit_cast(node, sql)]):
+        return
+    try:
+        plan = replace_nodes(bound.plan, dict.fromkeys(cast_ids, _mark_implicit_cast))
+        root = convert_plan(plan, bound.tables)
+    except UnsupportedError:
+        _refuse_comparison(query.name, "of a column", " or ".join(dict.fromkeys(numbers)))
+    _Tracer(query.name).trace_relations(root)
+
+
+def _is_implicit_cast(node: Json, sql: bytes) -> bool:
+    """A cast that the binder adds has the position of its operand, or none."""
+    if node.get("qname", {}).get("path", [""])[-1] != "__cast":
+        return False
+    operand, location = node["children"][0], node["query_location"]
+    is_written = sql.startswith((b"CAST(", b"TRY_CAST("), min(location, len(sql)))
+    return (
+        operand["expression_class"] not in ("BOUND_CONSTANT", "BOUND_PARAMETER")
+        and (not is_written or location == operand["query_location"])
+        and _count_texts(operand) > _count_texts(node)
+        and _NUMBER_PATTERN.search(convert_type(node["return_type"])) is not None
+    )
+
+
+def _count_texts(node: Json) -> int:
+    return str(node.get("return_type")).count("'VARCHAR'")
+
+
+def _mark_implicit_cast(node: Json) -> Json:
+    return node | {"qname": {"path": [_IMPLICIT_CAST]}}
+
+
+def _refuse_comparison(query_name: str, text_name: str, number_name: str) -> NoReturn:
+    raise InvalidContractError(
+        f"{query_name}: comparing the text {text_name} with the number {number_name} would convert "
+        "the text, so that '0047' would match 47. To compare text, cast the attached column with "
+        "::VARCHAR. To compare numbers, convert the text with TRY_CAST(... AS BIGINT)"
+    )
+
+
+def _unite_origins(items: Iterable[_Origins]) -> _Origins:
+    return frozenset[_Origin]().union(*items)
+
+
+class _Tracer:
+    def __init__(self, query_name: str) -> None:
+        self._query_name = query_name
+        self._origins: dict[Relation, list[_Origins]] = {}  # Of each output column
+        self._recursions: dict[int, list[_Origins]] = {}  # By CTE index
+
+    def trace_relations(self, root: Relation) -> None:
+        relations, recursions = list_relations([root]), None
+        while recursions != self._recursions:
+            recursions = dict(self._recursions)
+            for relation in relations:
+                self._origins[relation] = self._trace_relation(relation)
+
+    def _trace_relation(self, relation: Relation) -> list[_Origins]:
+        inputs = [self._origins[child] for child in relation.inputs]
+        columns = [origins for child in inputs for origins in child]
+
+        def trace_all(expressions: Sequence[Expression]) -> list[_Origins]:
+            return [self._trace_expression(item, columns) for item in expressions]
+
+        outputs: list[_Origins] = []
+        match relation:
+            case Scan():
+                outputs = [_get_scan_origins(relation, i) for i in range(relation.row_id_index)]
+            case Project():
+                outputs = trace_all(relation.expressions)
+            case Aggregate():
+                outputs = trace_all(relation.keys + relation.aggregates)
+            case Extend():
+                outputs = columns + trace_all(relation.expressions)
+            case Filter():
+                trace_all(relation.predicates)
+                outputs = columns
+            case Join():
+                trace_all(relation.conditions)
+                outputs = columns if relation.outputs_right else inputs[0]
+            case SetOperation() | Recursion():
+                outputs = list(map(_unite_origins, zip(*inputs, strict=False)))
+                if isinstance(relation, Recursion):
+                    self._recursions[relation.cte_index] = outputs
+            case WorkingTable():
+                outputs = self._recursions.get(relation.cte_index, [])
+            case Opaque():
+                outputs = [_unite_origins(columns)] * len(relation.types)
+            case _:
+                outputs = columns
+        return (outputs + [frozenset()] * len(relation.types))[: len(relation.types)]
+
+    def _trace_expression(self, expression: Expression, columns: Sequence[_Origins]) -> _Origins:
+        if expression.kind == "column":
+            return columns[expression.index]
+        operands = [self._trace_expression(child, columns) for child in expression.children]
+        origins = _unite_origins(operands)
+        # The body of a lambda is opaque, so it may compare any operands of its function.
+        has_lambda_cast = any(_IMPLICIT_CAST in child.detail for child in expression.children)
+        if expression.name == _IMPLICIT_CAST or has_lambda_cast:
+            origins |= {_Origin("converted", item.name) for item in origins if item.kind == "text"}
+        texts, numbers = (
+            sorted(item.name for item in origins if item.kind == kind)
+            for kind in ("converted", "attached_number")
+        )
+        if texts and numbers and (expression.type == "BOOLEAN" or has_lambda_cast):
+            _refuse_comparison(self._query_name, texts[0], numbers[0])
+        if not expression.type:  # A clause, such as the arguments of an aggregate
+            return origins
+        has_text = _TEXT_PATTERN.search(expression.type)
+        has_number = _NUMBER_PATTERN.search(expression.type)
+        return frozenset(
+            item for item in origins if (has_text if item.kind == "text" else has_number)
+        )
+
+
+def _get_scan_origins(scan: Scan, index: int) -> _Origins:
+    name = f"{scan.table.owner or 'alliance'}.{scan.table.table}.{scan.names[index]}"
+    origins = [_Origin("text", name)] if _TEXT_PATTERN.search(scan.types[index]) else []
+    if scan.table.owner == ATTACHED_SCHEMA and _NUMBER_PATTERN.search(scan.types[index]):
+        origins.append(_Origin("attached_number", name))
+    return frozenset(origins)

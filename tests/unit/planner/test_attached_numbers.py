@@ -1,0 +1,96 @@
+"""A draft is refused if DuckDB would convert a text column to match an attachment's numbers."""
+
+import pytest
+
+from consentry.ir.plan import Column, PlanRequest, TableSchema
+from consentry.model.errors import InvalidContractError
+from consentry.planner.api import create_plan, find_draft_checks
+
+PAYEES = TableSchema(
+    "bank_01",
+    "payees",
+    (Column("account", "VARCHAR"), Column("code", "VARCHAR"), Column("id", "BIGINT")),
+)
+SUSPECTS = TableSchema(
+    "attached",
+    "suspects",
+    (Column("account", "BIGINT"), Column("score", "DECIMAL(18,2)"), Column("name", "VARCHAR")),
+)
+P, S = "bank_01.payees p", "attached.suspects s"
+
+
+def create_request(sql):
+    return PlanRequest((("sql", sql),), (PAYEES, SUSPECTS), (("text", "VARCHAR"),))
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        *(
+            f"SELECT p.id FROM {P} {join} JOIN {S} {condition}"
+            for join in ("", "LEFT", "FULL", "ANTI")
+            for condition in ("ON p.account = s.account", "USING (account)")
+        ),
+        f"SELECT p.id FROM {P} NATURAL JOIN {S}",
+        *(
+            f"SELECT p.id FROM {P}, {S} WHERE {condition}"
+            for condition in (
+                "s.account = p.account",
+                "s.account <> p.account",
+                "s.account IS NOT DISTINCT FROM p.account",
+                "trim(p.account) = s.account",
+                "p.account[5:] = abs(s.account)",
+                "CAST(p.account[5:] AS VARCHAR) = s.account",
+                "p.account = s.score",
+                "s.account IN (p.account, p.code)",
+                "p.account IN (s.account, 0)",
+                "len(list_filter([p.account], lambda x: x = s.account)) > 0",
+                "(to_json(p.account) ->> '$') = s.account",
+                "CASE p.account WHEN s.account THEN true END",
+                "nullif(p.account, s.account) IS NULL",
+                "p.id = 1 OR p.account = s.account",
+            )
+        ),
+        *(
+            f"SELECT p.id FROM {P} WHERE {condition}"
+            for condition in (
+                f"account = (SELECT max(account) FROM {S})",
+                f"EXISTS (FROM {S} WHERE s.account = p.account)",
+                f"account = (SELECT 1 UNION SELECT account FROM {S})",
+                f"account = (SELECT unnest(list(account)) FROM {S})",
+            )
+        ),
+        f"SELECT s.score FROM {S} WHERE account = (SELECT account FROM {P})",
+        f"SELECT count(*) FILTER (p.account = s.account) FROM {P}, {S}",
+        f"SELECT p.id FROM {P}, {S} ORDER BY p.account = s.account LIMIT 1",
+        f"WITH w AS (SELECT account AS a FROM {S}) SELECT id FROM {P} JOIN w ON a = account",
+        f"WITH RECURSIVE r AS (SELECT account AS a FROM {S} UNION "
+        f"SELECT id FROM r JOIN {P} ON a = account) FROM r",
+        f"SELECT round(score, length($text)::INT) FROM {P} JOIN {S} USING (account)",
+    ],
+)
+def test_conversion_of_text_is_refused_in_a_draft(sql):
+    create_plan(create_request(sql))  # An approved contract still runs.
+    with pytest.raises(InvalidContractError, match=r"the number attached\.suspects\..*::VARCHAR"):
+        find_draft_checks(create_request(sql))
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "p.account = s.account::VARCHAR",
+        "p.account::BIGINT = s.account",
+        "TRY_CAST(p.account AS BIGINT) = s.account",
+        "TRY_CAST(trim(p.account) AS INTEGER) = s.account",
+        "p.id = s.account AND p.code = 5411",
+        "(p.id, p.code) = (s.account, s.name)",
+        "p.account = s.name AND p.code = p.id AND s.score > 1",
+        "s.account IN ('1', $text)",
+        "s.account = (SELECT '1')",
+        "(p.account, p.id) = (s.account, 1)",  # DuckDB converts the number.
+        "CASE WHEN p.code = 1 THEN s.score END > 1",
+        "p.id IN (SELECT id FROM bank_01.payees WHERE code = 1) AND p.id = s.account",
+    ],
+)
+def test_other_comparisons_are_accepted(condition):
+    find_draft_checks(create_request(f"SELECT p.id FROM {P}, {S} WHERE {condition}"))
