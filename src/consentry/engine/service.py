@@ -73,6 +73,7 @@ class WorkerEngine:
         self._runner = JobRunner(environment, config, self._spawner, self._supervisor)
         self._outputs = OutputFiles(config, self._spawner)
         self.steps = FileStepStore(config)
+        self.spill_directory = config.spill_directory  # Emptied at each start
         self._members = tuple(environment.roster)
         environment.roster.add_listener(self._apply_roster)
 

@@ -22,7 +22,7 @@ from consentry.workers import database
 _CSV_TYPES = ("BIGINT", "DATE", "TIMESTAMP")
 
 
-def convert_frame(path: str) -> tuple[PartDescription, str]:
+def convert_frame(path: str, temporary_directory: str) -> tuple[PartDescription, str]:
     """Replace the Parquet or CSV file at `path` by a frame's file, and return that's checksum."""
     with open(path, "rb") as file:
         is_parquet = file.read(4) == b"PAR1"

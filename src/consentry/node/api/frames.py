@@ -56,7 +56,7 @@ async def upload_frame(
         has_upload = (await blobs.describe(blob_id)).checksum == hasher.hexdigest()
         description, checksum = await context.engine.run_task(
             "tables.frame_tasks:convert_frame",
-            (str(blobs.get_path(blob_id)),),
+            (str(blobs.get_path(blob_id)), str(context.engine.spill_directory)),
             tuple[PartDescription, str],
         )
         if (blob := await blobs.describe(blob_id)).checksum != checksum or not has_upload:
