@@ -80,7 +80,7 @@ class InProcessTarget:
 
     def run_plain(self, statement, min_group_size=None):
         request, parameters = self._create_request(statement)
-        if min_group_size and len(statement.sql) % 2:  # As if the owners' policies required it
+        if min_group_size:
             tables = tuple((table.owner, table.table) for table in request.tables)
             uncounted_members = tuple(OWNERS[: len(statement.sql) % 3])
             request = replace(request, group_guard=GroupGuard(tables, uncounted_members))

@@ -15,6 +15,7 @@ from consentry.ir.plan_digest import compute_plan_digest
 from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.errors import InvalidContractError, OverloadedError
 from consentry.model.version import VERSION
+from consentry.policy.guards import find_unmeasured_size
 from consentry.protocol.containment import find_excess, find_new_uses
 from consentry.runtime.cache import LruCache
 from consentry.runtime.priority import attribute_work
@@ -61,6 +62,8 @@ class Plans:
             request = FormRequest(contract.computation, contract.parameters, (), ())
             if violation := await self._resources.engine.find_aggregation_violation(request):
                 raise create_unsafe_form_error(contract.conditions, violation)
+            if cause := find_unmeasured_size(contract, None, contract.conditions.min_group_size):
+                raise InvalidContractError(f"conditions: {cause}")
 
     async def add_current_uses(self, contract_id: str, contract: Contract) -> Contract:
         """Return `contract` with the uses that an earlier planner missed, or else `contract`.

@@ -37,7 +37,6 @@ from consentry.planner.frontend.binding import report_sql_errors
 from consentry.planner.frontend.requests import AnalyzedQuery
 from consentry.planner.privacy.group_checks import (
     CHECK_COLUMN_NAMES,
-    apply_partial_aggregation,
     create_group_check,
     omit_small_groups,
     rewrite_grouping,
@@ -62,6 +61,7 @@ class Draft:
     has_generated_steps: bool
     is_generated: bool = False
     check: Relation | None = None  # Of `min_group_size`, if the query is in a safe form
+    is_measured: bool = False  # A guard lists a table of the query. If not, `check` never runs
 
     @property
     def checks(self) -> tuple[Relation, ...]:
@@ -87,7 +87,7 @@ class Draft:
 
 def create_draft(query: AnalyzedQuery, first_step_index: int, guard: GroupGuard | None) -> Draft:
     root, check = unshare_scans(query.root), None
-    with suppress(UnsupportedError):  # Any approver may add a `min_group_size` to a safe form
+    with suppress(UnsupportedError):  # Only a safe form has a check
         check = create_group_check(root, guard)
     if guard is not None and guard.omits_small_groups:
         root = _omit_groups(query, guard)
@@ -105,7 +105,9 @@ def create_draft(query: AnalyzedQuery, first_step_index: int, guard: GroupGuard 
             tables=tuple(dict.fromkeys((s.table.owner, s.table.table) for s in list_scans(saved))),
             descriptor=encode_descriptor(saved if has_generated_steps else None),
         )
-    draft = Draft(query, root, steps, has_generated_steps, check=check)
+    tables = {(scan.table.owner, scan.table.table) for scan in list_scans(root)}
+    is_measured = guard is not None and not tables.isdisjoint(guard.tables)
+    draft = Draft(query, root, steps, has_generated_steps, check=check, is_measured=is_measured)
     cause = find_rewrite_cause(query.statement.root, query.bound.root)
     if cause is not None and not draft.can_be_generated:
         with report_sql_errors(query.name, query.sql):
@@ -184,11 +186,7 @@ def apply_aggregations(draft: Draft, aggregations: Mapping[Relation, PartialAggr
     if not own:
         return draft
     root = replace_relations(draft.root, {aggregate: item.merge for aggregate, item in own.items()})
-    if (check := draft.check) is not None:
-        (aggregation,) = own.values()  # A safe form has one grouping
-        assert aggregation.group_size is not None
-        check = apply_partial_aggregation(check, aggregation.merge, aggregation.group_size)
-    return replace(draft, root=root, is_generated=True, check=check)
+    return replace(draft, root=root, is_generated=True, check=None)
 
 
 def find_stored_names(drafts: Sequence[Draft]) -> set[str]:

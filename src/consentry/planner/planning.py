@@ -73,7 +73,6 @@ def create_reduced_plan(planner: "Planner", request: PlanRequest) -> Plan:
     if plan.tokens is not None:
         return plan  # Reductions, bounds and keys would compare or disclose clear values
     outputs = {draft.root: len(draft.query.bound.columns) for draft in planner.drafts}
-    # Any other check reads only the rows that the result depends on, which every reduction keeps.
     checks = [check for draft in planner.drafts for check in draft.checks if request.group_guard]
     if any(draft.query.bound.is_value_dependent for draft in planner.drafts):
         return plan  # No reduction, and so no shared key, is proved for the statement that runs
@@ -203,7 +202,7 @@ class Planner:
             is_exact = is_top_n_exact(root, len(columns), draft.query.bound.plan)
             traits = structs.replace(draft.written_traits, has_exact_top_n=is_exact)
         check_sql = None
-        if draft.check is not None:
+        if draft.check is not None and draft.is_measured:
             check_sql = format_relation(draft.check, CHECK_COLUMN_NAMES, format_scan).sql
         has_eager_rewrite = not draft.is_generated and any(
             isinstance(relation, Domain)

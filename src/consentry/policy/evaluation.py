@@ -22,6 +22,7 @@ from consentry.policy.guards import (
     create_form_request,
     find_guard_violations,
     find_token_violations,
+    find_unmeasured_size,
 )
 from consentry.policy.parameter_readings import is_boolean, iter_possible_readings, iter_readings
 from consentry.policy.variables import RULE_DIALECT, VARIABLES, get_column_uses, respell_parameters
@@ -30,8 +31,9 @@ from consentry.wire.views import DecisionAction
 
 # Raised by each release that refuses what an earlier one approved. An approval of a lower version
 # is evaluated again at its next permit.
-EVALUATION_VERSION = 2
+EVALUATION_VERSION = 3
 SAFE_FORM_VERSION = 2  # From this version on, an approval with a `min_group_size` has a safe form
+GROUP_GUARD_VERSION = 3  # From this version on, its plan measures each table that the size covers
 
 _PARAMETERS = "contract.parameters"
 _TEMPLATE_HASH = "contract.template_hash"
@@ -193,10 +195,10 @@ def add_officer_conditions(
     """Return `evaluation` with an officer's conditions, which also bind a rule that decides."""
     if evaluation.action != "approve":
         return evaluation
-    if message := find_unevaluated_condition(contract, member, added):
+    message = find_unevaluated_condition(contract, member, added)
+    if message := message or find_unmeasured_size(contract, member, added.min_group_size):
         return Evaluation("reject", message, reason=RefusalReason.POLICY_VIOLATION)
-    conditions = evaluation.conditions.merge(added.cover_all_tables(contract.computation))
-    return replace(evaluation, conditions=conditions)
+    return replace(evaluation, conditions=evaluation.conditions.merge(added))
 
 
 def find_unevaluated_condition(contract: Contract, member: str, added: Conditions) -> str | None:
@@ -228,10 +230,10 @@ def _match_entries(
             )
             return replace(limits, action="review", message=message)
         evaluation = _apply_entry(entry, contract, member, limits)
-        if not entry.conditions.allows_single_values and evaluation.action != "reject":
-            violations = find_guard_violations(contract, member, contract.get_tables(member))
-            if violations:
-                return Evaluation("reject", violations[0], reason=RefusalReason.POLICY_VIOLATION)
+        if evaluation.action != "reject" and (
+            violation := _find_size_violation(contract, member, entry.conditions)
+        ):
+            return Evaluation("reject", violation, reason=RefusalReason.POLICY_VIOLATION)
         if evaluation.action == "reject" and not matcher.is_unknown:
             return evaluation
         if not matcher.ambiguous_names and ambiguity is None:
@@ -252,6 +254,15 @@ def _match_entries(
             )
     message = ambiguity or f"no rule of {member} matches, so an officer must review the contract"
     return replace(limits, action="review", message="; ".join([message, *matcher.notes]))
+
+
+def _find_size_violation(contract: Contract, member: str, conditions: Conditions) -> str | None:
+    """Return why the plan cannot enforce the `min_group_size` of a rule or template."""
+    if conditions.allows_single_values:
+        return None
+    if tables := contract.get_tables(member):
+        return next(iter(find_guard_violations(contract, member, tables)), None)
+    return find_unmeasured_size(contract, member, conditions.min_group_size)
 
 
 def _apply_entry(

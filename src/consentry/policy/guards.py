@@ -2,7 +2,7 @@
 
 from collections.abc import Collection
 
-from consentry.ir.plan import FormRequest, GroupGuard
+from consentry.ir.plan import ATTACHED_SCHEMA, FormRequest, GroupGuard
 from consentry.policy.document import Policy
 from consentry.policy.variables import get_column_uses
 from consentry.wire.contract import Contract
@@ -20,6 +20,38 @@ def find_guard_violations(contract: Contract, member: str, tables: Collection[st
         for owner, table in _list_table_keys(contract, member, tables)
         if (owner, table) not in guard.tables or not is_counted_right
     ]
+
+
+def find_unmeasured_size(contract: Contract, member: str | None, size: int | None) -> str | None:
+    """Return why the plan cannot enforce a `min_group_size` that is not a table limit.
+
+    The size covers all tables of `member`. If the contract reads none, or `member` is None, it
+    covers all tables of all owners and each attached run.
+    """
+    if (size or 1) <= 1:
+        return None
+    is_owner = member is not None and bool(contract.get_fragments(member))
+    names = [
+        f"{owner}.{table}"
+        for owner in contract.owners
+        for table in contract.get_tables(owner)
+        if (owner == member or not is_owner) and find_guard_violations(contract, owner, [table])
+    ]
+    guarded_tables = (contract.computation.group_guard or GroupGuard(())).tables
+    if not is_owner:
+        attachments = contract.attached_runs if guarded_tables else contract.attachments
+        names += [
+            item.table_name
+            for item in attachments
+            if (ATTACHED_SCHEMA, item.name) not in guarded_tables
+        ]
+    if guarded_tables and not names:
+        return None
+    return (
+        f"min_group_size={size} cannot be enforced, because the contract was planned without a "
+        f"group check of {names[0] if names else 'any table'}; the requester must submit it again "
+        f"with conditions: {{min_group_size: {size}}}, from a release after 0.6.0"
+    )
 
 
 def find_token_violations(contract: Contract, member: str, policy: Policy) -> list[str]:

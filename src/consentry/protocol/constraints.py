@@ -41,9 +41,8 @@ def merge_constraints(contract: Contract, permits: Mapping[str, Permit]) -> Cons
         contract.approvers,
         key=lambda name: (name == contract.requester, name in contract.recipient_members),
     ):
-        added, is_owner = permits[approver].conditions, bool(contract.get_fragments(approver))
-        parts.append(added if is_owner else added.cover_all_tables(contract.computation))
-    parts.append(contract.conditions.cover_all_tables(contract.computation))
+        parts.append(permits[approver].conditions)
+    parts.append(contract.conditions)
     denied: set[Pass] = set()
     # P1: a column limit exists to keep from a requester what the outcome of a key check discloses.
     if any(permit.has_column_limits for permit in permits.values()):

@@ -255,7 +255,9 @@ class Drafter:
             tuple((parameter.name, parameter.type) for parameter in parameters),
             draft.reuse.save if draft.reuse else (),
             draft.share_join_keys,
-            _create_guard(self._resources.member, draft, table_names, catalogs, stale_tables),
+            _create_guard(
+                self._resources.member, draft, attached, table_names, catalogs, stale_tables
+            ),
         )
         owned = [catalogs[owner] for owner in draft.owners if owner in catalogs]
         plan, checks = await plan_draft(self._contracts.plans, request, owned)
@@ -391,26 +393,46 @@ def _create_reuse_terms(draft: ContractDraft, recipients: tuple[str, ...]) -> Re
 def _create_guard(
     requester: str,
     draft: ContractDraft,
+    attached: Sequence[ResolvedAttachment],
     table_names: Sequence[_TableName],
     catalogs: dict[str, Catalog],
     stale_tables: _StaleTables,
 ) -> GroupGuard | None:
-    """Return how the owners that set a `min_group_size` require the groups to be measured."""
+    """Return how each known `min_group_size` requires the groups to be measured.
+
+    The draft's own size covers all tables, as if each owner's policy had it.
+    """
 
     def has_limit(owner: str, name: str) -> bool:
         if owner in catalogs:
             return _find_table(catalogs[owner], name).has_min_group_size
         return (owner, name) in stale_tables and stale_tables[owner, name].has_min_group_size
 
+    def list_holders(holder: str | None) -> list[str]:
+        return [owner for owner in draft.owners if holder in (None, owner)]
+
     limiting_owners = {
-        (holder, name): [
-            owner for owner in draft.owners if holder in (None, owner) and has_limit(owner, name)
-        ]
+        (holder, name): [owner for owner in list_holders(holder) if has_limit(owner, name)]
         for holder, name in table_names
     }
     tables = tuple(key for key, owners in limiting_owners.items() if owners)
-    if not tables:
-        return GroupGuard((), (), True) if draft.omit_small_groups else None
+    results = {item.attachment.name: item.result for item in attached if item.result}
+    inherits_size = any(
+        result.conditions and not result.conditions.allows_single_values
+        for result in results.values()
+    )
+    if not draft.conditions.allows_single_values or (
+        not tables and (draft.omit_small_groups or inherits_size)
+    ):
+        limiting_owners = {(holder, name): list_holders(holder) for holder, name in table_names}
+        # A frame has only the requester's own rows.
+        tables = tuple(
+            (holder, name)
+            for holder, name in table_names
+            if holder != ATTACHED_SCHEMA or name in results
+        ) or tuple(table_names)
+    elif not tables:
+        return None
     interested = {requester, *(name.partition("/")[0] for name in draft.recipients)}
     limiting = set().union(*limiting_owners.values())
     uncounted = (owner for owner in draft.owners if owner in interested and limiting != {owner})

@@ -26,8 +26,8 @@ class Conditions(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=
     pre: tuple[str, ...] = ()  # CEL, evaluated at each owner
     post: tuple[str, ...] = ()  # SQL over the relation `result`
     strict_groups: bool = False  # Without effect. Documents of releases up to 0.5.0 have it
-    # Under a `GroupGuard`, a `min_group_size` that no owner's policy sets. It also covers the
-    # subjects of the tables that the guard does not list. Only a node sets it.
+    # A size for the subjects of the tables that a `GroupGuard` does not list. Only nodes of release
+    # 0.6.0 set it.
     min_result_group_size: int = 1
 
     @property
@@ -46,14 +46,6 @@ class Conditions(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=
             self.strict_groups or other.strict_groups,
             max(self.min_result_group_size, other.min_result_group_size),
         )
-
-    def cover_all_tables(self, computation: PlanRequest) -> "Conditions":
-        """Return these conditions with a `min_group_size` that no `GroupGuard` narrows."""
-        guard = computation.group_guard
-        tables = ((item.owner, item.table) for item in computation.tables if item.subject)
-        if guard is None or all(key in guard.tables for key in tables):
-            return self
-        return self.merge(Conditions(min_result_group_size=self.min_group_size or 1))
 
     def implies(self, other: "Conditions") -> bool:
         """Return whether every result that meets these output conditions also meets `other`."""

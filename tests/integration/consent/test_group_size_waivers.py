@@ -219,7 +219,9 @@ def test_each_of_two_officers_waives_the_current_limit(alliance, analyst, office
 
 
 def test_size_of_a_first_officer_binds_a_later_rule(analyst, officer, apply_policy):
-    apply_policy("bank_02", rules=[], required_officers=2)
+    unmatched = {"name": "sized", "when": "false", "action": "review"}
+    unmatched["conditions"] = {"min_group_size": 2}  # So the contract is planned with a guard
+    apply_policy("bank_02", rules=[unmatched], required_officers=2)
     run = submit_for_review(analyst, officer, "SELECT DISTINCT id, balance FROM bank_02.accounts")
     assert officer.approve(run.contract_id, {"min_group_size": 5}).state == "pending"
     apply_policy("bank_02", required_officers=2)

@@ -3,6 +3,7 @@
 import pyarrow
 import pytest
 
+from consentry import InvalidContractError
 from tests.support.alliances import (
     TIMEOUT_SECONDS,
     assert_refused,
@@ -52,30 +53,28 @@ def test_limit_of_another_owner_disables_no_group_size(alliance, apply_policy):
     run = submit_and_approve(alliance, create_query(MATCHES_SQL))
     assert run.fetch_result(TIMEOUT_SECONDS).num_rows == 40
     size = {"min_group_size": 2}
-    for own_conditions, officer_conditions in (({}, size), (size, None)):
-        contract = create_query(MATCHES_SQL, conditions=own_conditions)
-        run = submit_and_approve(alliance, contract, officer_conditions)
-        assert_refused(run, "postcondition_failed")
+    run = submit_and_approve(alliance, create_query(MATCHES_SQL, conditions=size))
+    assert_refused(run, "postcondition_failed")
+    with pytest.raises(InvalidContractError, match=r"group check of bank_02\.customers"):
+        submit_and_approve(alliance, create_query(MATCHES_SQL), size)
 
 
-def test_omit_small_groups_keeps_the_groups_of_a_lookup_table(analyst):
-    contract = create_query(
-        "SELECT name, count(*) FROM bank_02.customers "
-        "JOIN bank_02.regions USING (region) GROUP BY 1",
-        conditions={"min_group_size": 10},
-        omit_small_groups=True,
-    )
-    assert analyst.submit(contract).fetch_result(TIMEOUT_SECONDS).num_rows == 2
+LOOKUP_SQL = "SELECT name, count(*) FROM bank_02.customers JOIN {} USING (region) GROUP BY 1"
 
 
-def test_size_of_the_contract_does_not_count_a_lookup_beside_a_limit(analyst, apply_policy):
+def test_size_of_the_contract_counts_a_lookup_table_and_no_frame(analyst):
+    size = {"min_group_size": 10}
+    run = analyst.submit(create_query(LOOKUP_SQL.format("bank_02.regions"), conditions=size))
+    assert_refused(run, "postcondition_failed")
+    contract = create_query(LOOKUP_SQL.format("attached.regions"), conditions=size)
+    regions = pyarrow.table({"region": [0, 1], "name": ["north", "south"]})
+    run = analyst.submit(contract, attachments={"regions": regions})
+    assert run.fetch_result(TIMEOUT_SECONDS).num_rows == 2
+
+
+def test_table_limit_does_not_count_a_lookup_table(analyst, apply_policy):
     apply_policy("bank_02", tables={"customers": {"min_group_size": 10}})
-    contract = create_query(
-        "SELECT region, count(DISTINCT name) FROM bank_02.customers "
-        "JOIN bank_02.regions USING (region) GROUP BY 1",
-        conditions={"min_group_size": 5},
-        omit_small_groups=True,
-    )
+    contract = create_query(LOOKUP_SQL.format("bank_02.regions"), omit_small_groups=True)
     assert analyst.submit(contract).fetch_result(TIMEOUT_SECONDS).num_rows == 2
 
 

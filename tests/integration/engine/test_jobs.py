@@ -14,6 +14,7 @@ from consentry.ir.plan import (
     STAGED_ROW_ID,
     Column,
     Fragment,
+    GroupGuard,
     Plan,
     PlanRequest,
     Query,
@@ -46,6 +47,7 @@ from tests.support.engine import (
 )
 from tests.support.task_graphs import describe_job
 
+GROUP_GUARD = GroupGuard(((None, "t"),))
 ROWS_SQL = "SELECT range AS id, range % 10 AS key, 'secret' || range AS text FROM range({})"
 ALL_TYPES_SQL = "SELECT * EXCLUDE (empty_struct, medium_enum, large_enum) FROM test_all_types()"
 
@@ -179,12 +181,14 @@ def test_condition_refuses_or_leaves_the_result_unchanged(run_scenario, conditio
     @run_scenario()
     async def _(escrow, owner):
         owner.write_part(ROWS_SQL.format(100))
+        guard = GROUP_GUARD if conditions.min_group_size else None
+        run = partial(run_analysis, escrow, [owner], sql, conditions=conditions, group_guard=guard)
         if not is_refused:
-            actual = await run_analysis(escrow, [owner], sql, conditions=conditions)
+            actual = await run()
             assert actual.equals(run_pooled([owner], sql))
             return
         with pytest.raises(RefusedError) as caught:
-            await run_analysis(escrow, [owner], sql, conditions=conditions)
+            await run()
         assert caught.value.reason is RefusalReason.POSTCONDITION_FAILED
         assert list(escrow.config.blob_directory.iterdir()) == []
 
@@ -203,10 +207,12 @@ def test_measured_result_keeps_its_order_and_column_names(run_scenario):
 
     @run_scenario()
     async def _(escrow, owner):
-        owner.write_part("SELECT range AS id, range % 7 AS key FROM range(600000)")
-        run = partial(run_analysis, escrow, [owner], sql)
+        owner.write_part("SELECT range AS id, range % 7 + 1 AS key FROM range(600000)")
+        run = partial(run_analysis, escrow, [owner], sql, group_guard=GROUP_GUARD)
         actual = await run(conditions=Conditions(min_group_size=2))
-        assert actual.equals(await run())
+        assert actual.equals(await run(group_guard=None))
+        with pytest.raises(RefusedError, match="planned without that limit"):
+            await run(conditions=Conditions(min_group_size=2), group_guard=None)
         with pytest.raises(RefusedError, match="min_group_size=3"):
             await run(conditions=Conditions(min_group_size=3))
 

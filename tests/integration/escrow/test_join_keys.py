@@ -94,7 +94,7 @@ def test_empty_key_set_gives_an_empty_result(analyst, pooled):
 
 
 def test_added_min_group_size_keeps_the_keys_in_the_escrow(alliance, analyst):
-    officer = alliance.connect("bank_01", "officer")
+    officer = alliance.connect(OWNERS[1], "officer")
     officer.apply_policy(create_policy(rules=[{**RULE, "conditions": {"min_group_size": 2}}]))
     try:
         run = analyst.submit(create_key_contract("GROUP BY 1, 2, 3", owners=OWNERS[1:]))

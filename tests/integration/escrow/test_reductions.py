@@ -209,7 +209,8 @@ def test_minimum_group_size_counts_the_duplicates_that_owners_otherwise_drop(all
     sql = "SELECT DISTINCT (id % 2)::DOUBLE FROM alliance.payments_integer ORDER BY 1 DESC LIMIT 1"
     contract = create_contract(sql=sql, parameters={})
     rows, _, releases = run_contract(alliance, contract)
-    sized_rows, _, _ = run_contract(alliance, contract | {"conditions": {"min_group_size": 4500}})
+    conditions = {"min_group_size": 3000}  # The requester's 1,500 rows do not count
+    sized_rows, _, _ = run_contract(alliance, contract | {"conditions": conditions})
 
     assert rows == sized_rows == [(1,)]
     assert sum(item.byte_count for item in releases) < 3000

@@ -128,8 +128,8 @@ def test_group_size_is_checked_on_the_owners_rows_and_not_on_a_step(
     save_step()
     sql = f"""{STEP_SQL}
         SELECT channel, count(DISTINCT account_id) AS n FROM transfers GROUP BY ALL ORDER BY ALL"""
-    size = min(run_analysis(sql).fetch_result()["n"].to_pylist())
-    assert not is_reused(run_analysis(sql, conditions={"min_group_size": size // 2}))
+    assert is_reused(run_analysis(sql))
+    assert not is_reused(run_analysis(sql, conditions={"min_group_size": 100}))
 
 
 @pytest.mark.parametrize("damage", ["flip", "truncate", "remove", "exchange"])

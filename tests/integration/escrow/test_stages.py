@@ -123,10 +123,13 @@ def test_group_size_counts_the_rows_of_all_buckets(alliance, analyst, pooled):
     contract = create_contract(
         sql=ACCOUNT_JOIN_SQL.replace("avg(t.amount * a.risk_score)", aggregates)
     )
-    size = min(pooled.run_contract(contract)["pair_count"].to_pylist())
+    measure = """least(count(DISTINCT t.transaction_id) FILTER (t._owner != 'bank_01'),
+        count(DISTINCT a.account_id))"""
+    size_sql = contract["sql"].replace("count(*)", measure)
+    size = min(pooled.run_contract(contract | {"sql": size_sql})["pair_count"].to_pylist())
 
     run = assert_pooled_result(
-        analyst, pooled, {**contract, "conditions": {"min_group_size": size // 2}}
+        analyst, pooled, {**contract, "conditions": {"min_group_size": size}}
     )
     refused = analyst.submit({**contract, "conditions": {"min_group_size": size + 1}})
 

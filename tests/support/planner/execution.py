@@ -14,6 +14,7 @@ from consentry.ir.plan import (
     STAGED_ROW_ID,
     Column,
     Fragment,
+    GroupGuard,
     PlanRequest,
     ReuseCandidate,
     ReuseRequest,
@@ -112,14 +113,15 @@ class Alliance:
             rows = self.pooled.execute(f"DESCRIBE {owners[0]}.{table}").fetchall()
             self.columns[table] = tuple(Column(row[0], row[1]) for row in rows)
 
-    def create_request(self, sql, values=None, save=(), subjects=None, share=()):
+    def create_request(self, sql, values=None, save=(), subjects=None, share=(), is_guarded=False):
         queries = (("sql", sql),)
         tables = tuple(
             TableSchema(owner, table, self.columns[table], (subjects or {}).get(table))
             for owner, table in find_tables(queries)
         )
         types = tuple((item.name, item.type) for item in create_parameters(values or {}))
-        return PlanRequest(queries, tables, types, tuple(save), tuple(share))
+        guard = GroupGuard(tuple((t.owner, t.table) for t in tables)) if is_guarded else None
+        return PlanRequest(queries, tables, types, tuple(save), tuple(share), guard)
 
     def plan(self, sql, values=None, **options):
         return create_plan(self.create_request(sql, values, **options))

@@ -51,7 +51,7 @@ def iter_calls(bank, name, arity):
 def test_aggregate_that_returns_several_values_has_no_group_size(bank, name, arity):
     for sql, value_count in iter_calls(bank, name, arity):
         try:
-            (query,) = (plan := bank.plan(sql)).queries
+            (query,) = (plan := bank.plan(sql, is_guarded=True)).queries
         except InvalidContractError:
             continue
         if value_count > 1:

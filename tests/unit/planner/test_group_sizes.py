@@ -1,7 +1,10 @@
-"""The check of a `min_group_size` that only the contract or an officer sets."""
+"""The check of a `min_group_size` whose guard lists every table of the query."""
 
 import pytest
+from msgspec.structs import replace
 
+from consentry.ir.plan import GroupGuard
+from consentry.planner.api import create_plan
 from tests.support.planner.execution import Alliance
 
 # Region north has 5 visits by 2 people, and south has 3 visits by 3 people.
@@ -23,14 +26,14 @@ EXPECTED_SIZES = {
     "SELECT count(*) FROM alliance.visits": (8, 5),
     "SELECT count(*) FROM alliance.visits WHERE cost > 1000": (0, 0),
     "SELECT DISTINCT region FROM alliance.visits": (3, 2),
-    f"{TOTALS} HAVING total < 180": (5, 2),
-    f"{TOTALS} HAVING total > 1000": (None, None),
-    f"{TOTALS} ORDER BY total LIMIT 1": (5, 2),
-    f"{TOTALS} ORDER BY total DESC LIMIT 1": (3, 3),
-    # Repeating rows does not enlarge a group.
-    "SELECT code, sum(cost) FROM alliance.visits JOIN alliance.regions USING (region) "
-    "GROUP BY code": (3, 2),
-    "SELECT a.cost, sum(b.cost) FROM alliance.visits a, alliance.visits b GROUP BY 1": (1, 1),
+    # The groups that HAVING or LIMIT would drop count too.
+    f"{TOTALS} HAVING total < 180": (3, 2),
+    f"{TOTALS} HAVING total > 1000": (3, 2),
+    f"{TOTALS} ORDER BY total LIMIT 1": (3, 2),
+    f"{TOTALS} ORDER BY total DESC LIMIT 1": (3, 2),
+    # A join does not enlarge a group: each table needs enough rows.
+    "SELECT code, count(*) FROM alliance.visits JOIN bank_01.regions USING (region) "
+    "GROUP BY code": (1, 1),
     # A window copies the value of a group that is not returned.
     f"SELECT lag(total) OVER (ORDER BY total DESC) AS x FROM ({TOTALS}) QUALIFY x > 0": (3, 2),
     f"{TOTALS} ORDER BY total LIMIT 1 OFFSET 1": (3, 2),
@@ -47,13 +50,20 @@ def clinics():
 @pytest.mark.parametrize("has_subject", [False, True])
 def test_group_size_is_the_smallest_group_behind_an_output_row(clinics, sql, has_subject):
     subjects = {"visits": "person"} if has_subject else None
-    plan = clinics.plan(sql, subjects=subjects)
+    plan = clinics.plan(sql, subjects=subjects, is_guarded=True)
     assert clinics.measure_group_size(plan) == EXPECTED_SIZES[sql][has_subject]
+
+
+@pytest.mark.parametrize("sql", EXPECTED_SIZES)
+@pytest.mark.parametrize("guard", [None, GroupGuard((), (), True), GroupGuard(((None, "other"),))])
+def test_query_without_a_guarded_table_has_no_check(clinics, sql, guard):
+    (query,) = create_plan(replace(clinics.create_request(sql), group_guard=guard)).queries
+    assert query.group_check_sql is None
 
 
 @pytest.mark.parametrize("sql", [f"{TOTALS} LIMIT 1", f"{TOTALS} ORDER BY total > 0 LIMIT 1"])
 def test_group_size_covers_whichever_group_passes_a_limit(clinics, sql):
-    assert clinics.measure_group_size(clinics.plan(sql)) == 3
+    assert clinics.measure_group_size(clinics.plan(sql, is_guarded=True)) == 3
 
 
 @pytest.mark.parametrize(
@@ -74,17 +84,17 @@ def test_group_size_covers_whichever_group_passes_a_limit(clinics, sql):
     ],
 )
 def test_only_a_safe_form_has_a_check(clinics, sql):
-    (query,) = clinics.plan(sql).queries
+    (query,) = clinics.plan(sql, is_guarded=True).queries
     assert query.group_check_sql is None
 
 
 def test_group_size_is_measured_if_an_output_has_no_sql_form(clinics):
     output = "list_transform([sum(cost)], lambda total: total + 1)"
     sql = f"SELECT region, {output} FROM alliance.visits GROUP BY region"
-    plan = clinics.plan(sql, subjects={"visits": "person"})
+    plan = clinics.plan(sql, subjects={"visits": "person"}, is_guarded=True)
     assert clinics.measure_group_size(plan) == 2
     clinics.assert_matches_pooled(plan, sql)
-    assert clinics.measure_group_size(clinics.plan(f"{sql} LIMIT 1")) == 3
+    assert clinics.measure_group_size(clinics.plan(f"{sql} LIMIT 1", is_guarded=True)) == 3
 
 
 def test_subject_is_released_only_to_measure_groups(clinics):
@@ -110,5 +120,5 @@ def test_plan_that_reuses_a_step_has_no_check(clinics, subjects):
 )
 def test_join_must_not_repeat_a_summed_row(clinics, schema, expected_failure):
     sql = f"SELECT sum(cost) FROM alliance.visits JOIN {schema}.regions USING (region)"
-    clinics.stage(plan := clinics.plan(sql))
+    clinics.stage(plan := clinics.plan(sql, is_guarded=True))
     assert clinics.find_group_failure(plan, 2) == expected_failure

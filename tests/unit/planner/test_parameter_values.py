@@ -71,7 +71,7 @@ def test_stages_do_not_use_the_sample_of_a_fraction(alliance, call, fraction):
 def test_statement_whose_types_depend_on_values_has_the_conservative_plan(alliance, sql):
     plan = alliance.plan(sql, VALUES)
     assert all("output" in usage.uses for usage in plan.column_usage)
-    assert plan.queries[0].group_check_sql is None
+    assert alliance.plan(sql, VALUES, is_guarded=True).queries[0].group_check_sql is None
     assert alliance.assert_matches_pooled(plan, sql, VALUES) > 0
 
 

@@ -1,4 +1,4 @@
-"""A size that no policy sets means the same with a `GroupGuard` as without one."""
+"""A size means the same with `omit_small_groups` as without it."""
 
 import pytest
 from msgspec.structs import replace
@@ -15,7 +15,7 @@ QUERIES = [
     f"SELECT label, count(weight) FROM {LISTED} GROUP BY 1",
     f"SELECT label, sum(count(weight)) OVER (PARTITION BY label) FROM {LISTED} GROUP BY 1",
     f"SELECT label, count(*) FROM {LISTED} GROUP BY 1 HAVING sum(weight) > 0",
-    "SELECT region, sum(bonus) FROM bank_02.accounts GROUP BY 1",
+    "SELECT region, sum(balance) FROM bank_02.accounts GROUP BY 1",
     "SELECT region, count(*) FROM bank_02.accounts "
     "JOIN bank_02.payments ON id = account GROUP BY 1",
     "SELECT a.id, count(*) FROM bank_01.lists a JOIN bank_02.lists b USING (label) GROUP BY 1",
@@ -25,11 +25,12 @@ QUERIES = [
 @pytest.mark.parametrize("subjects", [{}, {"accounts": "id", "payments": "account"}])
 @pytest.mark.parametrize("sql", QUERIES)
 def test_omitted_groups_are_those_that_would_refuse_the_run(banks, sql, subjects):
-    request = banks.create_request(sql, subjects=subjects)
+    request = banks.create_request(sql, subjects=subjects, is_guarded=True)
     banks.stage(plan := create_plan(request))
     smallest_size = banks.measure_staged_group_size(plan)
     all_rows = list_rows(banks.pooled, sql)
-    banks.stage(plan := create_plan(replace(request, group_guard=GroupGuard((), (), True))))
+    guard = GroupGuard(request.group_guard.tables, (), True)
+    banks.stage(plan := create_plan(replace(request, group_guard=guard)))
     kept_rows, fewer_rows = (
         list_rows(banks.escrow, plan.queries[0].sql, {"_min_group_size": size})
         for size in (smallest_size, smallest_size + 1)

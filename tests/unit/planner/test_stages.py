@@ -337,7 +337,7 @@ def test_second_pass_of_a_quantile_reads_few_values(skewed):
 )
 @pytest.mark.parametrize("account_bytes", [MEDIUM, LARGE])
 def test_stages_measure_the_same_group_sizes(alliance, sql, subjects, account_bytes):
-    request = alliance.create_request(sql, subjects=subjects)
+    request = alliance.create_request(sql, subjects=subjects, is_guarded=True)
     options = {"sizes": {"accounts": account_bytes}, "measures_groups": True}
     expected_size = alliance.measure_group_size(create_plan(request))
     final = run_stages(alliance, request, **options).final

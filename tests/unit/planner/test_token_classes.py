@@ -238,9 +238,9 @@ def test_owners_still_aggregate_by_a_tokenized_column(alliance):
 
 def test_group_sizes_are_measured_on_tokens(alliance):
     sql = f"SELECT kind, sum(amount) FROM {PAYMENTS} GROUP BY 1"
-    clear = alliance.plan(sql, VALUES, subjects={"payments": "src"})
+    clear = alliance.plan(sql, VALUES, subjects={"payments": "src"}, is_guarded=True)
     expected_size = Alliance(OWNERS, SETUP_SQL).measure_group_size(clear)
-    plan = alliance.plan_tokens(sql, subjects={"payments": "src"})
+    plan = alliance.plan_tokens(sql, subjects={"payments": "src"}, is_guarded=True)
     assert alliance.measure_group_size(plan) == expected_size > 1
 
 

@@ -111,15 +111,6 @@ def test_reject_rule_binds_under_any_reading(test, first_action):
     assert evaluation.action == (first_action if '"42"' in test else "reject")
 
 
-@pytest.mark.parametrize(("subject", "expected_size"), [(None, 1), ("amount", 5)])
-def test_officers_size_is_a_separate_threshold_only_for_an_unlimited_subject(
-    subject, expected_size
-):
-    contract = create_contract(subject=subject, group_guard=GroupGuard(((None, "other"),)))
-    conditions = Conditions(min_group_size=5).cover_all_tables(contract.computation)
-    assert conditions.min_result_group_size == expected_size
-
-
 @pytest.mark.parametrize(
     ("test", "approved_values", "reviewed_values"),
     [

@@ -18,8 +18,10 @@ from consentry.model.encoding import decode
 from consentry.model.errors import RefusedError, UnavailableError
 from consentry.policy.document import Policy
 from consentry.policy.evaluation import (
+    GROUP_GUARD_VERSION,
     SAFE_FORM_VERSION,
 )
+from consentry.policy.guards import find_unmeasured_size
 from consentry.protocol.approving import (
     NO_LONGER_APPROVED,
     check_approved,
@@ -256,4 +258,12 @@ class Renewals:
                 f"in a safe form, because {violation}"
             )
             return replace(proposal, is_approved=False, message=message)
+        size = approval.conditions.min_group_size or 1
+        if (
+            proposal.is_approved
+            and approval.evaluation_version < GROUP_GUARD_VERSION
+            and size > (proposal.conditions.min_group_size or 1)  # `policy` does not set it
+            and (cause := find_unmeasured_size(contract, self._resources.member, size))
+        ):
+            return replace(proposal, is_approved=False, message=cause)
         return proposal

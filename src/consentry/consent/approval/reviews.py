@@ -44,6 +44,7 @@ from consentry.model.errors import (
 )
 from consentry.model.identity import User
 from consentry.policy.evaluation import find_unevaluated_condition
+from consentry.policy.guards import find_unmeasured_size
 from consentry.protocol.approving import (
     check_approved,
     check_unrevoked,
@@ -156,8 +157,8 @@ class Reviews:
             proposal = None
             if len(officers) >= check_result.required_officers:
                 for endorsement in endorsements:
-                    added = endorsement.conditions.cover_all_tables(entry.contract.computation)
-                    decision = replace(decision, conditions=decision.conditions.merge(added))
+                    merged = decision.conditions.merge(endorsement.conditions)
+                    decision = replace(decision, conditions=merged)
                 proposal = replace(decision, officers=officers, message="")
             elif conditions != Conditions():
                 proposal = await self._find_rule_approval(entry)
@@ -242,6 +243,8 @@ class Reviews:
             violation := await self._decisions.find_violation(contract, assessment.policy)
         ):
             raise create_unsafe_form_error(added, violation)
+        if cause := find_unmeasured_size(contract, self._resources.member, added.min_group_size):
+            raise InvalidContractError(f"conditions: {cause}")
 
     async def _check_decision(
         self,

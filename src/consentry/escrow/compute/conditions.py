@@ -23,14 +23,14 @@ def run_group_check(session: Session, check: CheckGroups) -> None:
     if check.sql is None:
         raise create_refusal(
             f"min_group_size={size_min} cannot be enforced, because "
-            f"{check.query_name} is not in a safe form"
+            f"{check.query_name} is not in a safe form, or was planned without that limit"
         )
     (row,) = session.open_reader(check.sql, _GROUP_CHECK_TRAITS).read_all().to_pylist()
     size = row["size"]
     # One message for every cause, so that it says nothing about the values of a small group.
     if size is not None and size < size_min:
         raise create_refusal(
-            f"a group has fewer than min_group_size={size_min} rows or subjects. A policy's limit "
+            f"a group has fewer than min_group_size={size_min} rows or subjects. The limit "
             "applies before HAVING and LIMIT, and does not count NULL values, sums of mostly zeros "
             "or the rows of the requester and recipients. Aggregate over larger groups, or set "
             "omit_small_groups: true"

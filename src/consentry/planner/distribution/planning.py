@@ -264,8 +264,8 @@ def _list_statements(draft: Draft, request: StageRequest) -> tuple[Relation, ...
     if not request.measures_groups:
         columns = draft.root.columns[: len(draft.query.bound.columns)]
         return name_steps(draft, [Project((draft.root,), columns)])
-    if draft.check is None:
-        raise UnsupportedError("the query is not in a safe form, so its job refuses it")
+    if draft.check is None or not draft.is_measured:
+        raise UnsupportedError("the query has no group check, so its job refuses it")
     _, groups = project_grouping(draft.root)
     return name_steps(draft, [groups, Project((draft.check,), draft.check.columns)])
 

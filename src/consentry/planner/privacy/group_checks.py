@@ -5,9 +5,7 @@ repeats a summed or counted value. NULL passes. No other form has a check, since
 does not bound their weights. See journal/group-size-waivers.md.
 """
 
-from collections.abc import Iterable, Sequence
-from contextlib import suppress
-from dataclasses import replace
+from collections.abc import Sequence
 
 from consentry.ir.expressions import (
     Expression,
@@ -17,7 +15,6 @@ from consentry.ir.expressions import (
     create_list_clause,
     get_column_indexes,
     is_comparison,
-    substitute_columns,
 )
 from consentry.ir.plan import MIN_GROUP_SIZE_PARAMETER, GroupGuard
 from consentry.ir.relations import (
@@ -25,14 +22,10 @@ from consentry.ir.relations import (
     ROW_ID_COLUMN,
     Aggregate,
     Filter,
-    Limit,
     Project,
     Relation,
-    Saved,
     Scan,
-    Sort,
     Window,
-    list_relations,
     list_saved,
     replace_relations,
 )
@@ -59,30 +52,20 @@ _ZERO = create_generated(_SIZE_TYPE, "0")
 def create_group_check(root: Relation, guard: GroupGuard | None) -> Relation:
     """Return the check of the query `root`, which shares its scans.
 
-    Raises `UnsupportedError` for an unsafe form.
+    If `guard` lists none of them, each group has the size 0, and the check only determines which
+    subjects the flows include. Raises `UnsupportedError` for an unsafe form.
     """
     guard = guard or GroupGuard(())
     form = analyze_form(root, guard.tables)
     groups = _measure_form(form, guard)
-    if guard.omits_small_groups or any(map(form.is_guarded, form.scans)):
-        if guard.omits_small_groups:
-            groups = Filter((groups,), (_test_group(groups),))
-        size_filters = list_size_filters(form)
-        checks = [_create_summary(groups, size_filters, allows_no_group=guard.omits_small_groups)]
-    else:
-        supersets = reversed(_list_result_supersets(root, form, groups))
-        checks = [_create_summary(item, (), allows_no_group=True) for item in supersets]
-    for check in map(simplify_row_counts, checks):
-        if can_format_relation(check, len(CHECK_COLUMN_NAMES)):
-            return check
-    raise UnsupportedError("a key or condition uses an ENUM, a lambda, a row value or COLLATE")
-
-
-def apply_partial_aggregation(check: Relation, merge: Aggregate, size: Expression) -> Relation:
-    """Return `check` over the groups of `merge`, which reads one table and so repeats no row."""
-    groups = next(item for item in list_relations([check]) if isinstance(item, Aggregate))
-    measured = replace(merge, aggregates=(*merge.aggregates, size, _ZERO))
-    return replace_relations(check, {groups: measured})
+    if guard.omits_small_groups:
+        groups = Filter((groups,), (_test_group(groups),))
+    size_filters = list_size_filters(form)
+    check = _create_summary(groups, size_filters, allows_no_group=guard.omits_small_groups)
+    check = simplify_row_counts(check)
+    if not can_format_relation(check, len(CHECK_COLUMN_NAMES)):
+        raise UnsupportedError("a key or condition uses an ENUM, a lambda, a row value or COLLATE")
+    return check
 
 
 def omit_small_groups(root: Relation, guard: GroupGuard) -> Relation:
@@ -183,47 +166,6 @@ def _create_summary(
     return Aggregate((Filter((groups,), predicates),), (), calls)
 
 
-def _list_result_supersets(root: Relation, form: SafeForm, groups: Relation) -> list[Relation]:
-    """Return shrinking subsets of `groups`, each with every group that the result depends on.
-
-    The check runs apart from the query, so it resolves a tie under LIMIT to a group that fails.
-    """
-    operators = []
-    while root is not form.aggregate:
-        operators.append(root)
-        root = root.inputs[0]
-    size, repetition_count = groups.columns[-2:]
-    tie_keys = (
-        create_generated("", "{} > 1 DESC", repetition_count),
-        create_generated("", "{} ASC", size),
-    )
-    supersets, columns, sort_keys = [groups], form.aggregate.columns, tuple[Expression, ...]()
-
-    def rebind_columns(expressions: Iterable[Expression]) -> tuple[Expression, ...]:
-        return tuple(substitute_columns(item, columns) for item in expressions)
-
-    with suppress(UnsupportedError):
-        for operator in reversed(operators):
-            match operator:
-                case Project():
-                    columns = rebind_columns(operator.expressions)
-                case Filter():
-                    supersets.append(Filter((supersets[-1],), rebind_columns(operator.predicates)))
-                case Sort():
-                    sort_keys = rebind_columns(operator.keys)
-                case Saved():
-                    sort_keys = ()
-                case Limit() if get_column_indexes(*operator.clauses):  # From a subquery
-                    break
-                case Limit(clauses=[clause]) if sort_keys and clause.name.startswith("LIMIT"):
-                    ordered = Sort((supersets[-1],), sort_keys + tie_keys)
-                    supersets.append(replace(operator, inputs=(ordered,)))
-                    break
-                case _:  # A window, for example, copies values from the groups that are dropped
-                    break
-    return supersets
-
-
 def _measure_form(form: SafeForm, guard: GroupGuard) -> Relation:
     """Return the grouping of `form`, followed by the columns `CHECK_COLUMN_NAMES`."""
     rows = form.rows
@@ -237,7 +179,7 @@ def _measure_form(form: SafeForm, guard: GroupGuard) -> Relation:
         for column in form.list_counted_columns(is_distinct=False)
         if column not in form.selectors and not (column.is_subject or column.is_owner)
     }
-    sizes = [] if has_guarded_scan else [_measure_result(form)]
+    sizes = [] if has_guarded_scan else [_ZERO]
     for scan, summed in arguments.items() if has_guarded_scan else ():
         values = [create_generated("BOOLEAN", "{} IS NOT NULL", item) for item in summed]
         sizes += [_count_scan(form, guard, scan, item) for item in values or (None,)]
@@ -249,10 +191,10 @@ def _measure_form(form: SafeForm, guard: GroupGuard) -> Relation:
         create_generated(_SIZE_TYPE, "count({}) OVER (PARTITION BY {})", row_id, row_id)
         for scan, summed in arguments.items()
         if (summed or scan in counted_scans) and len(rows.scans) > 1
-        if form.is_guarded(scan) or not has_guarded_scan
+        if form.is_guarded(scan)
         for row_id in [rows.find_column(scan, ROW_ID_COLUMN.name)]
     ]
-    for scan in rows.scans:
+    for scan in rows.scans:  # For the conditions that release 0.6.0 stored
         if scan.table.subject and not form.is_guarded(scan):
             template = (
                 f"CASE WHEN {{}} < {_RESULT_THRESHOLD} AND {_RESULT_THRESHOLD} > 1 THEN 0 END"
@@ -275,26 +217,6 @@ def _test_group(groups: Relation) -> Expression:
     """Return whether a row of `_measure_form` passes the check of its size."""
     template = f"coalesce({{}} >= {_THRESHOLD} OR {_THRESHOLD} <= 1, true)"
     return create_generated("BOOLEAN", template, groups.columns[-2])
-
-
-def _measure_result(form: SafeForm) -> Expression:
-    """Return the size of a group whose tables have no owner's limit."""
-    rows = form.rows
-
-    def list_scans(expressions: Iterable[Expression]) -> list[Scan]:
-        return [origin.scan for item in expressions for origin in rows.find_origins(item)]
-
-    def count_each(scans: Iterable[Scan]) -> list[Expression]:
-        columns = (rows.find_column(s, s.table.subject or ROW_ID_COLUMN.name) for s in scans)
-        return [create_generated(_SIZE_TYPE, DISTINCT_COUNT_TEMPLATE, item) for item in columns]
-
-    key_scans = list_scans(form.keys)
-    key_tables = [scan.table.table for scan in key_scans]
-    joined = (s for s in rows.scans if s in key_scans or s.table.table not in key_tables)
-    sizes = count_each(scan for scan in rows.scans if scan.table.subject)
-    sizes = sizes or [_call("greatest", count_each(joined))]
-    calls = (c for i, c in enumerate(form.calls, len(form.keys)) if i in form.returned_indexes)
-    return _call("least", sizes + count_each(list_scans(calls)))
 
 
 def _count_scan(

@@ -52,7 +52,6 @@ class PartialAggregation:
     scan: Scan
     fragment: Fragment
     merge: Aggregate  # Reads `fragment` and has the output of the original aggregate
-    group_size: Expression | None  # An aggregate call over the input of `merge`
 
 
 def find_partial_aggregations(
@@ -63,7 +62,8 @@ def find_partial_aggregations(
 ) -> dict[Relation, PartialAggregation]:
     """Return a replacement for each suitable aggregate under `rewritable_roots`.
 
-    The fragment of an aggregate in `measured` also has what determines the sizes of its groups.
+    The fragment of an aggregate in `measured` also has its subject or row count, since the flows
+    and plan digests of protocol version 6 include them.
     """
     relations = list_relations(roots)
     consumer_counts = count_consumers(relations)
@@ -122,8 +122,8 @@ class _Splitter:
             for i in range(key_count, len(outputs))
         )
         # A row count also turns a grouping without other partial aggregates into a smaller flow.
-        needs_size = is_measured or not (self._partials or child.table.subject)
-        self._group_size = self._split_group_size() if needs_size else None
+        if is_measured or not (self._partials or child.table.subject):
+            self._add_subject_or_row_count()
         if not self._partials or (len(self._keys) > 1 and self._can_exceed_rows()):
             raise UnsupportedError("partial aggregates would not shrink the fragment")
 
@@ -140,7 +140,7 @@ class _Splitter:
         stored = Stored((), name, (*fragment.columns, OWNER_COLUMN))
         source = Project((stored,), (stored.columns[-1], *stored.columns[:-1]))
         merge = Aggregate((source,), self._merged_keys, self._merged_calls)
-        return PartialAggregation(scan, fragment, merge, self._group_size)
+        return PartialAggregation(scan, fragment, merge)
 
     def _create_output(self, expression: Expression, index: int) -> Output:
         is_key = expression in self._keys
@@ -183,11 +183,11 @@ class _Splitter:
     def _store_partial(self, call: Expression) -> Expression:
         return self._store(call, self._partials)
 
-    def _split_group_size(self) -> Expression:
+    def _add_subject_or_row_count(self) -> None:
         if (subject := self.scan.table.subject) is None:
-            return merge_counts(ROW_COUNT, self._store_partial)
-        key = self._add_key(self.scan.columns[self.scan.names.index(subject)])
-        return create_generated(ROW_COUNT.type, DISTINCT_COUNT_TEMPLATE, key)
+            merge_counts(ROW_COUNT, self._store_partial)
+        else:
+            self._add_key(self.scan.columns[self.scan.names.index(subject)])
 
 
 def _strip_cast(partial: Expression) -> Expression:

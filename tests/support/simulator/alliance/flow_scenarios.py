@@ -2,6 +2,7 @@
 
 import asyncio
 from contextlib import suppress
+from unittest import mock
 
 from consentry.consent.messages import CreateRequestKey, StopAttempts
 from consentry.escrow.messages import CancelRun
@@ -140,10 +141,22 @@ async def revoke_keys_without_holder(seed):
 
 
 async def require_group_size(world):
+    """The requester's member acts like release 0.6.0, which adds a size to a plan without a guard.
+
+    The owners and the escrow must then omit each pass that the size forbids.
+    """
     rule = {"name": RULE_NAME, "when": "true", "action": "approve", "allow_join_keys": True}
     rules = [{**rule, "conditions": {"min_group_size": 2}}]
     policy = parse_policy({"trusted_escrows": ["*"], "rules": rules})
     [machine] = world.list_machines(REQUESTER)
+    decisions = machine.services.reviews._decisions
+    evaluate_rules = decisions.evaluate_rules
+
+    async def evaluate_without_guard(*arguments):
+        with mock.patch("consentry.policy.evaluation.find_unmeasured_size", return_value=None):
+            return await evaluate_rules(*arguments)
+
+    decisions.evaluate_rules = evaluate_without_guard
     await machine.process.create_task(machine.services.policies.apply_policy(OFFICER, policy, 1))
 
 
