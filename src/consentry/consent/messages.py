@@ -8,7 +8,7 @@ from consentry.consent.streams import StreamRequest
 from consentry.contracts.validation import NAME_COUNT_MAX
 from consentry.ir.stages import FragmentLayout
 from consentry.model.identity import NodeId
-from consentry.transport.interface import Lane, Request
+from consentry.transport.interface import ConcurrencyLimit, Lane, Request
 from consentry.wire.api import PAGE_SIZE_MAX
 from consentry.wire.attachments import AttachedFrame
 from consentry.wire.consent import Attempt, FenceReceipt
@@ -26,6 +26,7 @@ BUCKET_COUNT_MAX = 160  # A stage's output has up to the square of this many pie
 REQUEST_KEY_BYTES = 32
 REQUEST_NONCE = bytes(12)  # A `RequestKey` encrypts only one message
 _INPUT_COUNT_MAX = 1024
+DELETIONS_PER_APPROVER_MAX = 3  # At each node of an escrow
 
 _AttemptId = Annotated[str, Meta(pattern=r"\A[0-9a-f]{64}\Z")]
 _AttemptIds = Annotated[tuple[_AttemptId, ...], Meta(max_length=ATTEMPT_COUNT_MAX)]
@@ -359,6 +360,12 @@ class DeleteDerivedData(Request[int], frozen=True):
     tag = "DeleteDerivedData"
     dependencies: tuple[Dependency, ...]
 
+    def get_concurrency_limit(self) -> ConcurrencyLimit:
+        if any(item.kind == "snapshot" for item in self.dependencies):
+            # A user waits for a purge, which a broad revocation must not delay.
+            return ConcurrencyLimit("deletions for purges", DELETIONS_PER_APPROVER_MAX)
+        return ConcurrencyLimit("deletions", DELETIONS_PER_APPROVER_MAX)
+
 
 # Every object, or the caller's retained inputs by a majority or by one replica that may be stale
 ObjectCoverage = Literal["all", "retained", "known_retained"]
@@ -370,6 +377,10 @@ class ListDependencies(Request[list[Dependency]], frozen=True):
     tag = "ListDependencies"
     coverage: ObjectCoverage
 
+    def get_concurrency_limit(self) -> ConcurrencyLimit:
+        # Each of the caller's nodes sends one at a time, and they share the escrow's scan.
+        return ConcurrencyLimit(f"listings of {self.coverage} dependencies", 5)
+
 
 class ListHoldings(Request[tuple[Holding, ...]], frozen=True):
     """Owner to escrow. Returns the holdings before `cursor`, in descending `position`."""
@@ -379,3 +390,7 @@ class ListHoldings(Request[tuple[Holding, ...]], frozen=True):
     limit: Annotated[int, Meta(ge=1, le=PAGE_SIZE_MAX)]
     snapshot_ids: tuple[str, ...] | None = None  # Only those that derive from one of these
     owner_time: float | None = None  # A step or input is omitted only if both times expire it
+
+    def get_concurrency_limit(self) -> ConcurrencyLimit:
+        name = "listings of holdings" if self.snapshot_ids is None else "listings for purges"
+        return ConcurrencyLimit(name, 3)

@@ -134,8 +134,7 @@ class Executions:
             quota := find_quota(policy.quotas, requester)
         ) is None or quota.max_stored_bytes is None:
             return True
-        objects = await self._hosted.list_objects(requester)
-        if sum(item.byte_count for item in objects) < quota.get_limit(name):
+        if await self._hosted.is_below_limit(requester, quota.get_limit(name)):
             return True
         if is_scheduled(contract):
             return False

@@ -153,6 +153,9 @@ class Ledger(Protocol):
         keys whose second component is a digest that starts with these digits.
         """
 
+    async def catch_up(self) -> None:
+        """Try briefly to copy each acknowledged record that the local replica lacks."""
+
     def expedite_operations(self) -> AbstractContextManager[None]:
         """Return a context during which this node sends each operation at once to all replicas."""
 

@@ -10,7 +10,7 @@ from consentry.consent.resources.peers import PeerResources
 from consentry.runs.coordination import Coordinator, RunReport, hide_parameters
 from consentry.runs.recipient_index import RECIPIENT_TOPIC, complete_index, get_index_key
 from consentry.runtime.tasks import gather_or_cancel
-from consentry.transport.interface import Peer, Request
+from consentry.transport.interface import ConcurrencyLimit, Peer, Request
 from consentry.wire.api import PAGE_SIZE_MAX
 from consentry.wire.runs import RunRecord, get_requester
 
@@ -27,6 +27,9 @@ class ListReceivedRuns(Request[list[RunReport]], frozen=True):
     cursor: Cursor | None
     limit: Annotated[int, Meta(ge=1, le=PAGE_SIZE_MAX)]
     search: str = ""
+
+    def get_concurrency_limit(self) -> ConcurrencyLimit:
+        return ConcurrencyLimit("searches of runs" if self.search else "listings of runs", 8)
 
 
 def matches_search(run: RunRecord, search: str) -> bool:

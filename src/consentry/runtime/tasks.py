@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from random import Random
 from typing import Any, TypeVar
 
-from consentry.model.errors import ConsentryError, UnavailableError
+from consentry.model.errors import ConsentryError, OverloadedError, UnavailableError
 
 ResultT = TypeVar("ResultT")
 
@@ -110,5 +110,25 @@ async def retry_while_unavailable(
     while True:
         try:
             return await operation()
-        except UnavailableError:
-            await backoff.sleep()
+        except UnavailableError as error:
+            await asyncio.sleep(max(backoff.get_next_delay(), get_retry_after_seconds(error)))
+
+
+async def retry_while_overloaded(
+    random: Random, operation: Callable[[], Awaitable[ResultT]], timeout_seconds: float
+) -> ResultT:
+    """Wait out a burst at a `ConcurrencyLimit`. No try starts after `timeout_seconds`."""
+    backoff, get_time = Backoff(random), asyncio.get_running_loop().time
+    deadline = get_time() + timeout_seconds
+    while True:
+        try:
+            return await operation()
+        except OverloadedError as error:
+            delay_seconds = max(backoff.get_next_delay(), error.retry_after_seconds)
+            if get_time() + delay_seconds > deadline:
+                raise
+            await asyncio.sleep(delay_seconds)
+
+
+def get_retry_after_seconds(error: UnavailableError) -> int:
+    return error.retry_after_seconds if isinstance(error, OverloadedError) else 0

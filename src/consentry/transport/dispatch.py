@@ -17,7 +17,7 @@ from consentry.model.errors import (
     PermissionDeniedError,
     UnavailableError,
 )
-from consentry.transport.interface import Lane, Peer, Request
+from consentry.transport.interface import ConcurrencyLimit, Lane, Peer, Request
 
 REQUESTS_PER_MEMBER_MAX = 4096
 INTERNAL_REQUEST_COUNT_MAX = 65536
@@ -67,6 +67,7 @@ class Dispatcher:
         self._request_types: dict[str, type[Request[Any]]] = {}
         self._handlers: dict[type, Handler] = {}
         self._in_flight_counts: defaultdict[str, int] = defaultdict(int)
+        self._limited_counts: defaultdict[tuple[str, ConcurrencyLimit], int] = defaultdict(int)
         # The loop references tasks weakly. A dict keeps cancellation order deterministic.
         self._tasks: dict[asyncio.Future[object], None] = {}
 
@@ -100,7 +101,7 @@ class Dispatcher:
             return False
         future = asyncio.ensure_future(outcome)
         self._tasks[future] = None
-        self._in_flight_counts[member] += 1
+        self._count_request(member, request, 1)
         future.add_done_callback(partial(self._finish_request, member, request, respond))
         return True
 
@@ -123,13 +124,23 @@ class Dispatcher:
             limit = REQUESTS_PER_MEMBER_MAX
         if self._in_flight_counts[member] >= limit and request.lane is not Lane.URGENT:
             raise OverloadedError(f"{member} has {limit} requests in flight at this node")
+        kind = request.get_concurrency_limit()
+        if kind is not None and self._limited_counts[member, kind] >= kind.request_count_max:
+            raise OverloadedError(
+                f"{member} has {kind.request_count_max} {kind.name} in progress at this node"
+            )
         return handler
+
+    def _count_request(self, member: str, request: Request[Any], increment: int) -> None:
+        self._in_flight_counts[member] += increment
+        if (kind := request.get_concurrency_limit()) is not None:
+            self._limited_counts[member, kind] += increment
 
     def _finish_request(
         self, member: str, request: Request[Any], respond: Responder, future: asyncio.Future[object]
     ) -> None:
         self._tasks.pop(future, None)  # Handlers may share one future
-        self._in_flight_counts[member] -= 1
+        self._count_request(member, request, -1)
         if future.cancelled():
             respond(UnavailableError(f"the {request.tag} handler was cancelled"))
         elif (error := future.exception()) is not None:

@@ -24,11 +24,26 @@ class Lane(IntEnum):
     DELIVERY = 3  # Result chunks, on a separate connection that `reset_deliveries` aborts
 
 
+@dataclass(frozen=True, slots=True)
+class ConcurrencyLimit:
+    """How many handlers of one kind a node runs at once for one calling member.
+
+    A handler outlives its caller's timeout, so without a limit the retries accumulate.
+    """
+
+    name: str
+    request_count_max: int
+
+
 class Request(Tagged, Generic[ResponseT], frozen=True):
     """Base class of peer requests."""
 
     lane: ClassVar[Lane] = Lane.NORMAL
     is_internal: ClassVar[bool] = False  # Refused unless the caller belongs to the same member
+
+    def get_concurrency_limit(self) -> ConcurrencyLimit | None:
+        """Override this if the handler's cost grows with history, or its caller repeats it."""
+        return None
 
 
 @dataclass(frozen=True, slots=True)

@@ -4,12 +4,11 @@ import asyncio
 
 import pytest
 
-from consentry.consent.messages import DeleteDerivedData, ReturnPermits
+from consentry.consent.messages import DELETIONS_PER_APPROVER_MAX, DeleteDerivedData, ReturnPermits
 from consentry.consent.permits.closing import PermitCloser
 from consentry.consent.scopes import REVOCATION_GROUP
 from consentry.escrow.store.object_store import ObjectStore
 from consentry.escrow.store.objects import SAVED_STEP_GROUP, get_result_key
-from consentry.escrow.store.requests import DELETIONS_PER_APPROVER_MAX
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import RefusedError, UnavailableError
@@ -142,14 +141,16 @@ def test_hosted_objects_are_listed_by_requester_and_evicted_with_receipts(monkey
             await workload.run_analysis(workload.create_draft(reuse=ReuseDraft(("joined",), "1h")))
             [escrow], store = workload.world.list_machines(ESCROW), stores[ESCROW]
             call = escrow.process.create_task
-            [(requester, objects)] = (await call(store.list_hosted_objects())).items()
+            hosted = await call(escrow.services.hosted.list_objects(None, None, 100))
+            [requester] = {item.requester for item in hosted}
+            objects = await call(store.find_objects(item.object_id for item in hosted))
             assert requester.startswith(f"{REQUESTER}/")
             assert {item.kind for item in objects} == {"result", "intermediate", "retained_input"}
             assert all(item.blob.byte_count for item in objects)
 
             await call(store.evict_objects(objects))
             await asyncio.sleep(1.0)
-            assert await call(store.list_hosted_objects()) == {}
+            assert await call(escrow.services.hosted.list_objects(None, None, 100)) == []
             assert not escrow.step_store.piece_ids
             for owner in OWNERS:
                 expected = [item.blob.blob_id for item in objects if owner in item.snapshots]

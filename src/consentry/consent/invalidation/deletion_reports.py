@@ -9,7 +9,7 @@ from consentry.consent.contracts import Contracts, is_contract_id
 from consentry.consent.resources.peers import PeerResources
 from consentry.ledger.interface import Record
 from consentry.model.errors import NotFoundError, OverloadedError, PermissionDeniedError
-from consentry.transport.interface import Peer, Request
+from consentry.transport.interface import ConcurrencyLimit, Peer, Request
 from consentry.wire.consent import DeletionReceipt
 from consentry.wire.records import AUDIT_TOPIC
 from consentry.wire.signing import ALL_KEYS, Signed
@@ -22,6 +22,9 @@ class ReportDeletion(Request[list[int]], frozen=True):
 
     tag = "ReportDeletion"
     receipts: Annotated[tuple[Signed, ...], Meta(max_length=RECEIPT_COUNT_MAX)]
+
+    def get_concurrency_limit(self) -> ConcurrencyLimit:
+        return ConcurrencyLimit("reports of deletions", 16)
 
 
 class DeletionReports:

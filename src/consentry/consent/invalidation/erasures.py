@@ -6,6 +6,7 @@ No new run can use a saved step of these snapshots, so safety does not wait for 
 import asyncio
 import contextlib
 from collections.abc import Sequence
+from functools import partial
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -17,9 +18,9 @@ from consentry.consent.messages import DeleteDerivedData, ListHoldings
 from consentry.consent.resources.peers import PeerResources
 from consentry.contracts.table_rules import TableChange
 from consentry.model.encoding import compute_digest, decode
-from consentry.model.errors import ConsentryError, UnavailableError
+from consentry.model.errors import ConsentryError
+from consentry.runtime.task_index import TaskIndex
 from consentry.runtime.tasks import gather_or_cancel
-from consentry.transport.hedging import call_member
 from consentry.wire.api import PAGE_SIZE_MAX
 from consentry.wire.dependencies import Dependency
 from consentry.wire.records import RETENTION_USE_TOPIC
@@ -35,6 +36,10 @@ _REPETITION_PERIOD_SECONDS = 3600.0
 
 class _Erasure(Struct, frozen=True):
     snapshot_ids: tuple[str, ...]
+
+    @property
+    def deletion(self) -> DeleteDerivedData:
+        return DeleteDerivedData(tuple(Dependency("snapshot", name) for name in self.snapshot_ids))
 
 
 class _EscrowOutcome(Struct, frozen=True):
@@ -54,6 +59,8 @@ class Erasures:
         self._purges = purges
         self._resources = resources
         self._reconciliation = reconciliation
+        self._repetitions = TaskIndex[None](resources.tasks)  # By record key and escrow
+        self._final_escrows: dict[str, set[str]] = {}  # That need no repetition, by record key
 
     def start(self) -> None:
         # The nodes repeat at different rates, so that one usually suffices.
@@ -84,14 +91,16 @@ class Erasures:
 
     async def _ask_escrow(self, escrow: str, request: _Erasure) -> _EscrowOutcome | None:
         """Return None if the escrow does not answer."""
-        transport = self._resources.transport
+        call_member = self._resources.call_member_when_admitted
         results: list[Holding] = []
-        with contextlib.suppress(ConsentryError):
-            step_count = await self._delete_copies(escrow, request)
+        with contextlib.suppress(ConsentryError, TimeoutError):
+            step_count = await call_member(escrow, request.deletion)
+            async with asyncio.timeout(_INPUT_DELETION_TIMEOUT_SECONDS):
+                await self._delete_inputs(escrow)
             cursor, now = None, self._resources.environment.get_time()
             for _ in range(_PAGE_COUNT_MAX):
                 listing = ListHoldings(cursor, PAGE_SIZE_MAX, request.snapshot_ids, now)
-                page = await call_member(transport, escrow, listing)
+                page = await call_member(escrow, listing)
                 results += (
                     self._holdings.name_parent(item) for item in page if item.kind == "result"
                 )
@@ -100,34 +109,33 @@ class Erasures:
                 cursor = page[-1].position
         return None
 
-    async def _delete_copies(self, escrow: str, request: _Erasure) -> int:
-        """Return the number of deleted steps."""
-        resources = self._resources
-        snapshots = DeleteDerivedData(
-            tuple(Dependency("snapshot", i) for i in request.snapshot_ids)
-        )
-        step_count = await call_member(resources.transport, escrow, snapshots)
+    async def _delete_inputs(self, escrow: str) -> None:
         # No time decides, since this member's clock may be ahead.
-        if not await resources.ledger.read_last([f"{RETENTION_USE_TOPIC}/"]):
-            return step_count
-        deletion = resources.tasks.start(self._reconciliation.reconcile_escrow(escrow, "retained"))
-        await asyncio.wait([deletion], timeout=_INPUT_DELETION_TIMEOUT_SECONDS)
-        if not deletion.done():
-            raise UnavailableError(f"{escrow} has not deleted the retained inputs yet")
-        deletion.result()
-        return step_count
+        if await self._resources.ledger.read_last([f"{RETENTION_USE_TOPIC}/"]):
+            await asyncio.shield(self._reconciliation.start_pass(escrow, "retained"))
 
     async def _repeat_deletions(self) -> None:
+        """An escrow that has not answered the previous repetition gets no further one."""
         resources = self._resources
-        for record in resources.ledger.list_open_local(_PENDING_GROUP):
-            request = decode(record.value, _Erasure)
+        records = resources.ledger.list_open_local(_PENDING_GROUP)
+        self._final_escrows = {r.key: self._final_escrows.get(r.key, set()) for r in records}
+        for record in records:
+            request, final_escrows = decode(record.value, _Erasure), self._final_escrows[record.key]
             is_final = resources.environment.get_time() - record.time > _REPETITION_PERIOD_SECONDS
             is_final &= not await self._purges.stop_executions(request.snapshot_ids)
-            for escrow in await list_escrows_for_deletion(resources):
-                is_deleted = False
-                with contextlib.suppress(ConsentryError):
-                    await self._delete_copies(escrow, request)
-                    is_deleted = True
-                is_final &= is_deleted
-            if is_final:
+            escrows = [
+                e for e in await list_escrows_for_deletion(resources) if e not in final_escrows
+            ]
+            for escrow in escrows:
+                repeat = partial(self._repeat_at_escrow, escrow, request, final_escrows, is_final)
+                self._repetitions.ensure_task((record.key, escrow), repeat)
+            if is_final and not escrows:
                 resources.ledger.publish([resources.create_closure(record.key)])
+
+    async def _repeat_at_escrow(
+        self, escrow: str, request: _Erasure, final_escrows: set[str], is_final: bool
+    ) -> None:
+        await self._resources.background_calls.call_until_answered(escrow, request.deletion)
+        await self._delete_inputs(escrow)
+        if is_final:
+            final_escrows.add(escrow)

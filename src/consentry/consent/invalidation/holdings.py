@@ -5,7 +5,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping, Sequence
 from contextlib import nullcontext
 from functools import partial
-from itertools import chain, cycle
+from itertools import chain
 
 from msgspec.structs import replace
 
@@ -124,24 +124,14 @@ async def list_escrows_for_deletion(
 async def delete_dependents(
     resources: PeerResources, escrow: str, dependencies: Sequence[Dependency]
 ) -> None:
-    """Send `DeleteDerivedData` until `escrow` answers."""
-    random, starts = (
-        resources.environment.random,
-        iter(range(0, len(dependencies), _DELETION_BATCH_SIZE)),
-    )
-
-    async def delete_batch(request: DeleteDerivedData) -> None:
-        # Not hedged: concurrent deletions of an object can delay its receipt.
-        nodes = cycle(resources.transport.rank_nodes(escrow))
-        await retry_while_unavailable(
-            random, lambda: resources.transport.call(next(nodes), request)
-        )
+    """Send `DeleteDerivedData` until `escrow` answers, or leaves the roster."""
+    starts = iter(range(0, len(dependencies), _DELETION_BATCH_SIZE))
 
     async def delete_batches() -> None:
         for start in starts:
-            await delete_batch(
-                DeleteDerivedData(tuple(dependencies[start : start + _DELETION_BATCH_SIZE]))
-            )
+            request = DeleteDerivedData(tuple(dependencies[start : start + _DELETION_BATCH_SIZE]))
+            # Not hedged: concurrent deletions of an object can delay its receipt.
+            await resources.background_calls.call_until_answered(escrow, request)
 
     await gather_or_cancel(delete_batches() for _ in range(_DELETION_CONCURRENCY))
 

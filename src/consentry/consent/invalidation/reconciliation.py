@@ -28,10 +28,10 @@ from consentry.contracts.validation import DURATION_SECONDS_MAX
 from consentry.ledger.holds import HOLD_PREFIX
 from consentry.ledger.interface import CLOSED_PREFIX
 from consentry.model.encoding import decode
-from consentry.model.errors import ConsentryError
-from consentry.runtime.task_index import TaskIndex
+from consentry.model.errors import ConsentryError, UnavailableError
+from consentry.runtime.shared_operation import SharedOperation
 from consentry.runtime.tasks import Backoff, gather_or_cancel, retry_while_unavailable
-from consentry.transport.hedging import call_member
+from consentry.transport.background_calls import RETRY_SECONDS_MAX
 from consentry.wire.consent import Scope
 from consentry.wire.dependencies import Dependency
 from consentry.wire.records import (
@@ -42,7 +42,6 @@ from consentry.wire.records import (
     get_scope_kind_prefix,
 )
 
-_RETRY_SECONDS_MAX = 30.0
 # These are per node index, so that one node usually suffices.
 _HOLD_DELAY_SECONDS = 10.0
 _TERM_DELAY_SECONDS = 2.0
@@ -61,8 +60,7 @@ class Reconciliation:
         self._contracts = contracts
         self._policies = policies
         self._holdings = holdings
-        self._passes = TaskIndex[None](resources.tasks)  # By escrow
-        self._sweeps = TaskIndex[None](resources.tasks)  # Of retained inputs, by escrow
+        self._passes: dict[tuple[str, ObjectCoverage], SharedOperation[None]] = {}  # By escrow
 
     def start(self) -> None:
         resources = self._resources
@@ -78,20 +76,25 @@ class Reconciliation:
 
     async def reconcile_escrows(self) -> None:
         """Return once each escrow has been compared with the records that precede this call."""
-
-        async def reconcile_in_order(escrow: str) -> None:
-            if (earlier := self._passes.get_task(escrow)) is not None:
-                await asyncio.wait([earlier])
-            await asyncio.shield(self._passes.ensure_task(escrow, lambda: self._run_pass(escrow)))
-
         random = self._resources.environment.random
         escrows = await retry_while_unavailable(random, self._list_escrows)
-        await gather_or_cancel(map(reconcile_in_order, escrows))
+        await gather_or_cancel(asyncio.shield(self.start_pass(name, "all")) for name in escrows)
 
-    async def reconcile_escrow(self, escrow: str, coverage: ObjectCoverage) -> None:
-        """Raises `UnavailableError` if `escrow` does not list its objects."""
-        resources = self._resources
-        dependencies = await call_member(resources.transport, escrow, ListDependencies(coverage))
+    def start_pass(self, escrow: str, coverage: ObjectCoverage) -> asyncio.Task[None]:
+        """Return the next comparison with `escrow`, which all callers share until it starts."""
+        key, run_pass = (escrow, coverage), partial(self._run_pass, escrow, coverage)
+        operation = self._passes.setdefault(key, SharedOperation(self._resources.tasks, run_pass))
+        return operation.start_next_run()
+
+    async def _reconcile_escrow(self, escrow: str, coverage: ObjectCoverage) -> None:
+        resources, calls = self._resources, self._resources.background_calls
+
+        async def list_dependencies() -> list[Dependency]:
+            if coverage == "all" and escrow not in await self._list_escrows():
+                return []
+            return await calls.call_member(escrow, ListDependencies(coverage))
+
+        dependencies = await calls.retry_operation(escrow, list_dependencies)
         # Read after the listing, so that it has the parts of each concurrent load.
         parts = await self._list_current_parts(dependencies)
         ended = [item for item in dependencies if await self._has_ended(item, parts)]
@@ -139,21 +142,19 @@ class Reconciliation:
         """Another owner's inputs can outlast this member's approval by their retention."""
         return await list_escrows_for_deletion(self._resources, DURATION_SECONDS_MAX)
 
-    async def _run_pass(self, escrow: str) -> None:
-        """Also waits for an escrow that is out of the roster, while it may store anything."""
-        backoff = Backoff(self._resources.environment.random, 1.0, _RETRY_SECONDS_MAX)
+    async def _run_pass(self, escrow: str, coverage: ObjectCoverage) -> None:
+        """One of all objects also waits for an escrow that is out of the roster."""
+        backoff = Backoff(self._resources.environment.random, 1.0, RETRY_SECONDS_MAX)
         while True:
-            with suppress(ConsentryError):
-                if escrow in await self._list_escrows():
-                    await self.reconcile_escrow(escrow, "all")
-                return
+            with suppress(ConsentryError if coverage == "all" else UnavailableError):
+                return await self._reconcile_escrow(escrow, coverage)
             await backoff.sleep()
 
     def _schedule_after_term(self) -> None:
         async def sweep_in_turn() -> None:
             await asyncio.sleep(_TERM_DELAY_SECONDS * self._resources.environment.node.index)
             for escrow in await self._list_retaining_escrows():
-                self._resources.tasks.start(self._sweep_escrow(escrow, "retained"))
+                self.start_pass(escrow, "retained")
 
         if self._has_used_retention():
             self._resources.tasks.start(sweep_in_turn())
@@ -161,11 +162,7 @@ class Reconciliation:
     async def _start_sweeps(self) -> None:
         """Finds the inputs of replaced parts, and those that were stored during a deletion."""
         for escrow in await self._list_retaining_escrows():
-            self._sweeps.ensure_task(escrow, partial(self._sweep_escrow, escrow, "known_retained"))
-
-    async def _sweep_escrow(self, escrow: str, coverage: ObjectCoverage) -> None:
-        reconcile = partial(self.reconcile_escrow, escrow, coverage)
-        await retry_while_unavailable(self._resources.environment.random, reconcile)
+            self.start_pass(escrow, "known_retained")
 
     def _has_used_retention(self) -> bool:
         record = self._resources.ledger.get_last_local(f"{RETENTION_USE_TOPIC}/")

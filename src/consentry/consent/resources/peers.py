@@ -4,13 +4,14 @@ import asyncio
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 
 from consentry.consent.resources.ledger import LedgerResources
 from consentry.ledger.confirmed_time import ConfirmedTime
 from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.model.identity import NodeId
-from consentry.runtime.tasks import gather_or_cancel
+from consentry.runtime.tasks import gather_or_cancel, retry_while_overloaded
+from consentry.transport.background_calls import BackgroundCalls
 from consentry.transport.hedging import call_member
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Request, ResponseT, Transport
 from consentry.wire.signing import Signer
@@ -24,6 +25,17 @@ class PeerResources(LedgerResources):
     @cached_property
     def confirmed_time(self) -> ConfirmedTime:
         return ConfirmedTime(self.environment, self.transport)
+
+    @cached_property
+    def background_calls(self) -> BackgroundCalls:
+        return BackgroundCalls(self.transport, self.environment.random)
+
+    async def call_member_when_admitted(
+        self, member: str, request: Request[ResponseT]
+    ) -> ResponseT:
+        """Like `call_member`, and repeat for a while if `request` is at its concurrency limit."""
+        call = partial(call_member, self.transport, member, request)
+        return await retry_while_overloaded(self.environment.random, call, DEFAULT_TIMEOUT_SECONDS)
 
     def send_hint(self, node: NodeId, request: Request[None]) -> None:
         """Call `node` in the background, and ignore a failure."""
@@ -69,10 +81,13 @@ class PeerResources(LedgerResources):
         replies: dict[str, ResponseT] = {}
 
         async def poll_member(member: str) -> None:
+            call = partial(
+                self.call_known_member, member, requests[member], DEFAULT_TIMEOUT_SECONDS
+            )
             with suppress(ConsentryError, TimeoutError):
                 async with asyncio.timeout(timeout_seconds):
-                    replies[member] = await self.call_known_member(
-                        member, requests[member], DEFAULT_TIMEOUT_SECONDS
+                    replies[member] = await retry_while_overloaded(
+                        self.environment.random, call, timeout_seconds
                     )
 
         await gather_or_cancel(

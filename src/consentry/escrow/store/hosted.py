@@ -1,10 +1,12 @@
 """Lets an escrow's own users list and evict what it stores for requesters."""
 
+from itertools import islice
+
 from msgspec import Struct
 
 from consentry.consent.resources.ledger import LedgerResources
+from consentry.escrow.store.hosted_index import describe_object, get_position
 from consentry.escrow.store.object_store import ObjectStore
-from consentry.escrow.store.objects import StoredObject
 from consentry.ledger.interface import Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.encoding import decode
@@ -14,31 +16,30 @@ from consentry.wire.operations import EVICTION_COUNT_MAX, EvictionRequest, Hoste
 from consentry.wire.records import AUDIT_TOPIC, EventRecord
 
 
-def get_position(item: HostedObject) -> tuple[float, str]:
-    return -float(item.byte_count), item.object_id
-
-
-def _describe_object(item: StoredObject) -> HostedObject:
-    blob = item.blob
-    return HostedObject(
-        blob.blob_id, item.kind, item.requester, item.contract_id, blob.byte_count, item.expires_at
-    )
-
-
 class HostedObjects:
     def __init__(self, resources: LedgerResources, store: ObjectStore) -> None:
         self._resources = resources
         self._store = store
 
-    async def list_objects(self, requester: str | None = None) -> list[HostedObject]:
+    async def list_objects(
+        self, requester: str | None, cursor: tuple[float, str] | None, limit: int
+    ) -> list[HostedObject]:
         """Return the largest first. `requester` is a member, or `<member>/<user>`."""
+        index, name = await self._store.get_index(is_current=True), requester and requester.lower()
         objects = (
-            _describe_object(item)
-            for name, items in (await self._store.list_hosted_objects()).items()
-            if requester is None or requester.lower() in (name.lower(), name.partition("/")[0])
-            for item in items
+            item
+            for item in index.iter_objects(self._resources.environment.get_time(), cursor)
+            if name in (None, item.requester.lower(), item.requester.partition("/")[0])
         )
-        return sorted(objects, key=get_position)
+        return list(islice(objects, limit))
+
+    async def is_below_limit(self, member: str, byte_count_max: float) -> bool:
+        """Return whether the objects of the requester `member` have fewer bytes than that."""
+        for is_current in (False, True):  # The local replica may lack an eviction.
+            index = await self._store.get_index(is_current=is_current)
+            if index.count_bytes(member, self._resources.environment.get_time()) < byte_count_max:
+                return True
+        return False
 
     async def evict_objects(
         self, user: User, request: EvictionRequest, outcome: RequestOutcome = UNRECORDED
@@ -49,11 +50,13 @@ class HostedObjects:
         async def select_objects() -> Record:
             if bool(request.object_ids) == bool(request.requester):
                 raise InvalidRequestError("pass either object_ids or requester")
-            objects = await self.list_objects(request.requester)
             if object_ids := set(request.object_ids):
-                objects = [item for item in objects if item.object_id in object_ids]
+                stored = await self._store.find_objects(sorted(object_ids))
+                objects = sorted(map(describe_object, stored), key=get_position)
                 if unknown := object_ids - {item.object_id for item in objects}:
                     raise NotFoundError(f"{resources.member} stores no object {min(unknown)!r}")
+            else:
+                objects = await self.list_objects(request.requester, None, EVICTION_COUNT_MAX)
             if not objects:
                 raise NotFoundError(f"{resources.member} stores nothing for {request.requester!r}")
             event = EventRecord("eviction", user.name, {"objects": objects[:EVICTION_COUNT_MAX]})
@@ -63,13 +66,8 @@ class HostedObjects:
         record = await outcome.commit_record(resources.ledger, select_objects)
         await resources.ledger.append([record])
         selected = decode(record.value, _EvictionEvent).details["objects"]
-        object_ids = {item.object_id for item in selected}
-        stored = (
-            item for items in (await self._store.list_hosted_objects()).values() for item in items
-        )
-        await self._store.evict_objects(
-            (item for item in stored if item.blob.blob_id in object_ids), is_by_user=True
-        )
+        stored = await self._store.find_objects(item.object_id for item in selected)
+        await self._store.evict_objects(stored, is_by_user=True)
         return selected
 
 

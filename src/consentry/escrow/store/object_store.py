@@ -4,11 +4,13 @@ An object exists while its ledger record is open. A node that missed a deletion,
 with an old disk, learns of the closed record when it recovers, and deletes the files.
 """
 
+import asyncio
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Collection, Iterable, Mapping, Sequence
 from functools import partial
 
 from consentry.consent.resources.data import BlobResources
+from consentry.escrow.store.hosted_index import HostedIndex
 from consentry.escrow.store.objects import (
     EVICTED,
     OBJECT_TYPES,
@@ -31,7 +33,8 @@ from consentry.escrow.store.receipts import (
 from consentry.escrow.store.step_pieces import StepPieces
 from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record
 from consentry.model.encoding import decode
-from consentry.runtime.tasks import gather_or_cancel
+from consentry.runtime.shared_operation import SharedOperation
+from consentry.runtime.tasks import gather_or_cancel, retry_while_unavailable
 from consentry.wire.saved_steps import StepPiece
 
 # An approver, and the ids of the contracts whose approval it has withdrawn
@@ -57,6 +60,13 @@ class ObjectStore:
         self._charged_bytes: Counter[str] = Counter()  # By group
         self._is_sweeping = self._is_sweep_due = False
         self._swept_epoch = 0  # No result of an earlier epoch remains
+        self._index = HostedIndex()
+        self._is_indexed = asyncio.Event()
+        self._listings = {
+            group: SharedOperation(resources.tasks, partial(self._read_objects, group))
+            for group in _LOCAL_GROUPS
+        }
+        self._catch_up = SharedOperation(resources.tasks, resources.ledger.catch_up)
 
     def start(self) -> None:
         ledger, tasks = self._resources.ledger, self._resources.tasks
@@ -65,6 +75,12 @@ class ObjectStore:
             ledger.add_listener(f"{CLOSED_PREFIX}{group}/", partial(self._handle_closure, group))
             for record in sorted(ledger.list_open_local(group), key=lambda record: record.time):
                 self._handle_record(record)
+        ledger.add_listener(f"{RESULT_GROUP}/", self._index_result)
+        ledger.add_listener(
+            f"{CLOSED_PREFIX}{RESULT_GROUP}/",
+            lambda closure: self._index.remove_object(closure.key.removeprefix(CLOSED_PREFIX)),
+        )
+        tasks.start(retry_while_unavailable(self._resources.environment.random, self._load_index))
         tasks.start_periodic(SWEEP_INTERVAL_SECONDS, self._sweep_pieces)
         tasks.start_periodic(SWEEP_INTERVAL_SECONDS, self._sweep_results)
         tasks.start_periodic(SWEEP_INTERVAL_SECONDS, partial(repeat_reports, self._resources))
@@ -83,29 +99,60 @@ class ObjectStore:
 
     async def list_objects(self, groups: Iterable[str] = _LOCAL_GROUPS) -> list[LocalObject]:
         """Return the saved steps and retained inputs of all nodes, by a majority read."""
-        listings = await gather_or_cancel(map(self._resources.ledger.list_open, groups))
-        return [self._decode_object(record) for records in listings for record in records]
+        listings = await gather_or_cancel(self._listings[name].join_next_run() for name in groups)
+        return [item for objects in listings for item in objects]
 
-    async def list_results(self, is_selected: Callable[[StoredResult], bool]) -> list[StoredResult]:
-        """Return the unexpired results that have not been deleted."""
-        results, cursor = [], (self._resources.environment.get_time(), "")
+    async def get_index(self, *, is_current: bool = False) -> HostedIndex:
+        """With `is_current`, first copy the records that this replica has not received yet."""
+        await self._is_indexed.wait()
+        if is_current:
+            await self._catch_up.join_next_run()
+        return self._index
+
+    async def iter_results(
+        self, is_selected: Callable[[StoredResult], bool] = bool
+    ) -> AsyncIterator[list[StoredResult]]:
+        """Yield pages of the unexpired results that have not been deleted, by majority reads."""
+        cursor = (self._resources.environment.get_time(), "")
         async for page in self._resources.iter_pages(RESULT_TOPIC, cursor=cursor):
             decoded = (decode(record.value, StoredResult) for record in page)
-            results += await self.select_stored(filter(is_selected, decoded))
-        return results
+            yield await self.select_stored(filter(is_selected, decoded))
+            await asyncio.sleep(0)  # The reads of a single node do not yield to the event loop.
+
+    async def list_results(self, is_selected: Callable[[StoredResult], bool]) -> list[StoredResult]:
+        return [item async for page in self.iter_results(is_selected) for item in page]
+
+    async def iter_expired_results(self, now: float) -> AsyncIterator[list[StoredResult]]:
+        """Yield pages of the results that the local replica lists although they have expired."""
+        ledger, index = self._resources.ledger, await self.get_index()
+        keys = list(index.list_expired_results(now))
+        for offset in range(0, len(keys), _DELETION_BATCH_SIZE):
+            page = []
+            for key in keys[offset : offset + _DELETION_BATCH_SIZE]:
+                if ledger.get_local(CLOSED_PREFIX + key):  # No listener reports an archived one.
+                    index.remove_object(key)
+                elif (record := ledger.get_local(key)) is not None:
+                    page.append(decode(record.value, StoredResult))
+            yield page
+            await asyncio.sleep(0)
+
+    async def find_objects(self, object_ids: Iterable[str]) -> list[StoredObject]:
+        """Return the objects with `object_ids` that have not been deleted, by a majority read."""
+        keys = [
+            f"{group}/{name}" for name in object_ids for group in (RESULT_GROUP, *_LOCAL_GROUPS)
+        ]
+        records = await self._resources.ledger.read([*keys, *(CLOSED_PREFIX + key for key in keys)])
+        return [
+            decode(record.value, OBJECT_TYPES[record.group])
+            for key in keys
+            if (record := records.get(key)) and CLOSED_PREFIX + key not in records
+        ]
 
     async def select_stored(self, results: Iterable[StoredResult]) -> list[StoredResult]:
         """Return the `results` that have not been deleted."""
         by_key = {CLOSED_PREFIX + item.key: item for item in results}
         closures = await self._resources.ledger.read(list(by_key))
         return [item for key, item in by_key.items() if key not in closures]
-
-    async def list_hosted_objects(self) -> dict[str, list[StoredObject]]:
-        """Return every object by its requester. `blob.byte_count` is the size of one copy."""
-        by_requester: dict[str, list[StoredObject]] = {}
-        for item in (*await self.list_results(bool), *await self.list_objects()):
-            by_requester.setdefault(item.requester, []).append(item)
-        return by_requester
 
     async def evict_objects(
         self, objects: Iterable[StoredObject], is_by_user: bool = False
@@ -155,6 +202,19 @@ class ObjectStore:
             return []
         return reports
 
+    async def _read_objects(self, group: str) -> list[LocalObject]:
+        return list(map(self._decode_object, await self._resources.ledger.list_open(group)))
+
+    async def _load_index(self) -> None:
+        async for page in self._resources.ledger.iter_open_local(RESULT_GROUP):
+            for record in page:
+                self._index.add_object(decode(record.value, StoredResult))
+        self._is_indexed.set()
+
+    def _index_result(self, record: Record) -> None:
+        if self._resources.ledger.get_local(CLOSED_PREFIX + record.key) is None:
+            self._index.add_object(decode(record.value, StoredResult))
+
     def _decode_object(self, record: Record) -> LocalObject:
         item = self._objects[record.group].get(record.key)
         decoded = item or decode(record.value, OBJECT_TYPES[record.group])
@@ -166,6 +226,7 @@ class ObjectStore:
         if item.key in objects or self._resources.ledger.get_local(CLOSED_PREFIX + item.key):
             return
         objects[item.key] = item
+        self._index.add_object(item)
         self._charged_bytes[item.group] += self._get_charged_bytes(item)
         for listener in self._listeners:
             listener(item, True)
@@ -174,6 +235,7 @@ class ObjectStore:
 
     def _handle_closure(self, group: str, closure: Record) -> None:
         if item := self._objects[group].pop(closure.key.removeprefix(CLOSED_PREFIX), None):
+            self._index.remove_object(item.key)
             self._charged_bytes[group] -= self._get_charged_bytes(item)
             for listener in self._listeners:
                 listener(item, False)
@@ -187,10 +249,10 @@ class ObjectStore:
             await self.evict_objects(await self.list_results(lambda item: item.epoch < epoch))
             self._swept_epoch = epoch
         records = resources.ledger.list_open_local(PARTIAL_OUTPUT_GROUP)
-        for record in resources.ledger.list_open_local(RESULT_GROUP):
-            if await resources.confirmed_time.has_passed(record.time):  # The result's expiry
-                records.append(record)
         await self.evict_objects(decode(item.value, OBJECT_TYPES[item.group]) for item in records)
+        has_passed = resources.confirmed_time.has_passed
+        async for page in self.iter_expired_results(resources.environment.get_time()):
+            await self.evict_objects([item for item in page if await has_passed(item.expires_at)])
 
     async def _sweep_pieces(self) -> None:
         """A call during a sweep makes that sweep run once more."""

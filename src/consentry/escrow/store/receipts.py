@@ -13,7 +13,6 @@ from consentry.model.encoding import decode
 from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.runtime.environment import Environment
 from consentry.runtime.tasks import gather_or_cancel
-from consentry.transport.hedging import call_member
 from consentry.wire.consent import DeletionReceipt
 from consentry.wire.signing import Signed
 
@@ -44,31 +43,52 @@ def create_reports(
     ]
 
 
-async def send_reports(resources: PeerResources, records: Iterable[Record]) -> None:
-    """Try each approver once."""
+async def send_reports(
+    resources: PeerResources, records: Iterable[Record], *, is_repeat: bool = False
+) -> list[str]:
+    """Try each approver once, and return those that did not answer."""
     by_approver = defaultdict(list)
     for record in records:
         report = decode(record.value, _Report)
         by_approver[report.approver].append((record.key, report.receipt))
-    await gather_or_cancel(_send_receipts(resources, *item) for item in by_approver.items())
+    unavailable: list[str] = []
+    await gather_or_cancel(
+        _send_receipts(resources, *item, is_repeat, unavailable) for item in by_approver.items()
+    )
+    return unavailable
 
 
 async def repeat_reports(resources: PeerResources) -> None:
-    records = resources.ledger.list_open_local(_REPORT_GROUP)
-    await send_reports(resources, (r for r in records if is_overdue(resources.environment, r.time)))
+    unavailable: list[str] = []
+    async for page in resources.ledger.iter_open_local(_REPORT_GROUP):
+        records = (
+            record
+            for record in page
+            if is_overdue(resources.environment, record.time)
+            and record.key.rpartition("/")[2] not in unavailable
+        )
+        unavailable += await send_reports(resources, records, is_repeat=True)
 
 
 async def _send_receipts(
-    resources: PeerResources, approver: str, reports: Sequence[tuple[str, Signed]]
+    resources: PeerResources,
+    approver: str,
+    reports: Sequence[tuple[str, Signed]],
+    is_repeat: bool,
+    unavailable: list[str],
 ) -> None:
+    """Add `approver` to `unavailable` if it does not answer."""
+    call = (
+        resources.background_calls.call_member if is_repeat else resources.call_member_when_admitted
+    )
     for offset in range(0, len(reports), RECEIPT_COUNT_MAX):
         keys, receipts = zip(*reports[offset : offset + RECEIPT_COUNT_MAX], strict=True)
         deferred_indexes: Sequence[int] = ()
         try:
             if approver in resources.environment.roster:
-                request = ReportDeletion(receipts)
-                deferred_indexes = await call_member(resources.transport, approver, request)
+                deferred_indexes = await call(approver, ReportDeletion(receipts))
         except UnavailableError:
+            unavailable.append(approver)
             return
         except ConsentryError:
             pass  # The approver's final answer

@@ -1,7 +1,7 @@
 """Answers approvers that list what this escrow stores, or have it deleted."""
 
 import asyncio
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Collection, Iterable
 from functools import partial
 from itertools import chain, product
@@ -23,13 +23,14 @@ from consentry.escrow.store.objects import (
 )
 from consentry.escrow.store.receipts import send_reports
 from consentry.model.encoding import decode
-from consentry.model.errors import InvalidRequestError, OverloadedError
+from consentry.model.errors import InvalidRequestError
+from consentry.runtime.shared_operation import SharedOperation
 from consentry.runtime.tasks import gather_or_cancel, retry_while_unavailable
 from consentry.transport.interface import Peer
 from consentry.wire.dependencies import Dependency, InvalidatedSet
 from consentry.wire.views import Holding
 
-DELETIONS_PER_APPROVER_MAX = 3
+_SCAN_PAUSE_SECONDS_MAX = 30.0  # Frequent revocations must not keep a node scanning.
 _LATE_DELETION_SECONDS = 5.0  # Lets a running request delete the object first
 
 
@@ -41,13 +42,15 @@ class StoreRequests:
     def __init__(self, resources: PeerResources, store: ObjectStore) -> None:
         self._resources = resources
         self._store = store
-        self._deletion_counts: Counter[str] = Counter()  # In progress, by approver
+        self._result_scans = SharedOperation(
+            resources.tasks, self._scan_results, _SCAN_PAUSE_SECONDS_MAX
+        )
 
     def start(self) -> None:
         resources = self._resources
         resources.transport.register(ListHoldings, self._list_holdings)
         resources.transport.register(ListDependencies, self._list_dependencies)
-        resources.transport.register(DeleteDerivedData, self._admit_deletion)
+        resources.transport.register(DeleteDerivedData, self._delete_dependents)
         resources.ledger.add_listener(
             f"{RESULT_GROUP}/", lambda item: self._observe_object(decode(item.value, StoredResult))
         )
@@ -74,32 +77,29 @@ class StoreRequests:
     async def _list_dependencies(self, peer: Peer, request: ListDependencies) -> list[Dependency]:
         store = self._store
         objects: Iterable[StoredObject]
+        contract_ids: Collection[str] = ()
         if request.coverage == "known_retained":
             objects = store.list_known_objects(RETAINED_GROUP)
         elif request.coverage == "retained":
             objects = await store.list_objects([RETAINED_GROUP])
         else:
-            results = await store.list_results(lambda item: peer.member in item.approvers)
-            objects = chain(results, await store.list_objects())
+            contract_ids = (await self._result_scans.join_next_run()).get(peer.member, ())
+            objects = await store.list_objects()
         if request.coverage != "all":
             objects = (item for item in objects if peer.member in item.snapshots)
-        return sorted(
-            {item for stored in objects for item in stored.list_dependencies(peer.member)}
-        )
+        dependencies = {
+            item for stored in objects for item in stored.list_dependencies(peer.member)
+        }
+        return sorted(dependencies.union(Dependency("contract", name) for name in contract_ids))
 
-    async def _admit_deletion(self, peer: Peer, request: DeleteDerivedData) -> int:
-        """A handler outlives its caller's timeout, so without a bound the retries accumulate."""
-        if any(item.kind == "snapshot" for item in request.dependencies):
-            return await self._delete_dependents(peer, request)  # A user waits for this erasure.
-        if self._deletion_counts[peer.member] >= DELETIONS_PER_APPROVER_MAX:
-            raise OverloadedError(
-                f"{peer.member} has {DELETIONS_PER_APPROVER_MAX} deletions in progress at this node"
-            )
-        self._deletion_counts[peer.member] += 1
-        try:
-            return await self._delete_dependents(peer, request)
-        finally:
-            self._deletion_counts[peer.member] -= 1
+    async def _scan_results(self) -> dict[str, set[str]]:
+        """Return the ids of the contracts behind the stored results, by approver."""
+        contract_ids: defaultdict[str, set[str]] = defaultdict(set)
+        async for page in self._store.iter_results():
+            for item in page:
+                for name in item.approvers:
+                    contract_ids[name].update(item.list_contracts(name))
+        return contract_ids
 
     async def _delete_dependents(self, peer: Peer, request: DeleteDerivedData) -> int:
         contract_ids = [item.name for item in request.dependencies if item.kind == "contract"]
@@ -159,11 +159,10 @@ class StoreRequests:
             objects += await self._store.select_stored(filter(is_listed, results))
             if len(objects) >= request.limit or not page or page[-1].time <= now:
                 break
+            await asyncio.sleep(0)  # The reads of a single node do not yield to the event loop.
         # `now` may be ahead. An expired result stays stored until another member confirms the time.
-        records = resources.ledger.list_open_local(RESULT_GROUP)
-        expired = (decode(record.value, StoredResult) for record in records if record.time <= now)
-        if undeleted := list(filter(is_selected, expired)):
-            objects += await self._store.select_stored(undeleted)
+        async for expired in self._store.iter_expired_results(now):
+            objects += await self._store.select_stored(filter(is_selected, expired))
         objects += filter(is_listed, await self._store.list_objects())
         holdings = [
             Holding(

@@ -1,6 +1,6 @@
 """Routes for what the member stores as an escrow."""
 
-from consentry.escrow.store.hosted import get_position
+from consentry.escrow.store.hosted_index import get_position
 from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
 from consentry.wire.api import Name, Page
 from consentry.wire.operations import EvictionRequest, HostedObject
@@ -16,10 +16,10 @@ async def list_hosted_objects(
 
     `requester` is a member, or `<member>/<user>`.
     """
-    objects = await call.context.services.hosted.list_objects(requester)
-    if position := parse_cursor(cursor):
-        objects = [item for item in objects if get_position(item) > position]
-    return create_page(objects[:limit], limit, get_position)
+    objects = await call.context.services.hosted.list_objects(
+        requester, parse_cursor(cursor), limit
+    )
+    return create_page(objects, limit, get_position)
 
 
 @router.route("POST", "/v1/hosted/evict", roles=("admin", "officer"))

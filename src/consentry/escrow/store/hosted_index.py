@@ -1,0 +1,73 @@
+"""Indexes the objects of the local replica by size, expiry and requester. It may be stale."""
+
+import heapq
+from bisect import bisect_left, bisect_right, insort
+from collections import Counter
+from collections.abc import Iterator
+
+from consentry.escrow.store.objects import StoredObject
+from consentry.wire.operations import HostedObject
+
+
+def get_position(item: HostedObject) -> tuple[float, str]:
+    return -float(item.byte_count), item.object_id
+
+
+def describe_object(item: StoredObject) -> HostedObject:
+    blob = item.blob
+    return HostedObject(
+        blob.blob_id, item.kind, item.requester, item.contract_id, blob.byte_count, item.expires_at
+    )
+
+
+def _get_member(item: HostedObject) -> str:
+    return item.requester.partition("/")[0]
+
+
+class HostedIndex:
+    """Only a result counts as gone at its expiry. Other objects do once they are deleted."""
+
+    def __init__(self) -> None:
+        self._objects: dict[str, HostedObject] = {}  # By ledger key
+        self._by_position: list[HostedObject] = []
+        self._byte_counts: Counter[str] = Counter()  # By the requester's member
+        self._expiry_heap: list[tuple[float, str]] = []  # Of results, also of deleted ones
+        self._expired_results: dict[str, HostedObject] = {}  # Those that have left the heap
+
+    def add_object(self, stored: StoredObject) -> None:
+        if stored.key not in self._objects:
+            self._objects[stored.key] = item = describe_object(stored)
+            insort(self._by_position, item, key=get_position)
+            self._byte_counts[_get_member(item)] += item.byte_count
+            if item.kind == "result":
+                heapq.heappush(self._expiry_heap, (item.expires_at, stored.key))
+
+    def remove_object(self, key: str) -> None:
+        if (item := self._objects.pop(key, None)) is not None:
+            objects = self._by_position
+            del objects[
+                objects.index(item, bisect_left(objects, get_position(item), key=get_position))
+            ]
+            self._byte_counts[_get_member(item)] -= item.byte_count
+            self._expired_results.pop(key, None)
+
+    def list_expired_results(self, now: float) -> dict[str, HostedObject]:
+        """Return the results that await their deletion, by ledger key."""
+        while self._expiry_heap and self._expiry_heap[0][0] <= now:
+            if (key := heapq.heappop(self._expiry_heap)[1]) in self._objects:
+                self._expired_results[key] = self._objects[key]
+        # An earlier call may have had a clock that was ahead.
+        return {key: item for key, item in self._expired_results.items() if item.expires_at <= now}
+
+    def count_bytes(self, member: str, now: float) -> int:
+        expired = self.list_expired_results(now).values()
+        expired_bytes = sum(item.byte_count for item in expired if _get_member(item) == member)
+        return self._byte_counts[member] - expired_bytes
+
+    def iter_objects(self, now: float, cursor: tuple[float, str] | None) -> Iterator[HostedObject]:
+        """Yield the objects beyond the `get_position` in `cursor`, largest first."""
+        objects = self._by_position
+        start = 0 if cursor is None else bisect_right(objects, cursor, key=get_position)
+        for index in range(start, len(objects)):
+            if (item := objects[index]).kind != "result" or item.expires_at > now:
+                yield item
