@@ -9,4 +9,5 @@
   `find_inexact_columns` lists, such as durations and INT96 nanoseconds.
 - **Cost:** See [one reader per format](../one-reader-per-format.md).
 - **Test:** `tests/unit/loading/test_source_equivalence.py`
-- **Failed attempts:** None. DuckDB states `VARIANT` and `GEOMETRY` only in an Arrow field's metadata, which `open_table` dropped.
+- **Failed attempts:** DuckDB states `VARIANT` and `GEOMETRY` only in the metadata of an Arrow field. The first version lost it if the
+  first file had only NULLs in that column, and united geometries of two coordinate systems.

@@ -93,13 +93,22 @@ def test_parquet_file_loads_alike_in_a_set(parquet_path):
     assert convert(f"{parquet_path.parent}/*.parquet") == doubled
 
 
-def test_parquet_file_may_lack_a_column_of_any_type(parquet_path):
+@pytest.mark.parametrize("absent_column", ["", ", NULL AS v"])
+def test_parquet_file_may_lack_a_column_of_any_type(parquet_path, absent_column):
     write_rows = f"COPY (SELECT 1 AS id{{}} FROM '{parquet_path}' LIMIT 1) TO '{{}}'"
     (directory := parquet_path.parent / "set").mkdir()
-    duckdb.execute(write_rows.format("", directory / "a.parquet"))
+    duckdb.execute(write_rows.format(absent_column, directory / "a.parquet"))
     duckdb.execute(write_rows.format(", v", directory / "b.parquet"))
     sql_type, values = convert(directory / "b.parquet")["v"]
     assert convert(directory)["v"] == (sql_type, [None, *values])
+
+
+def test_geometries_of_two_coordinate_systems_are_refused(tmp_path):
+    system = '{"type": "ProjectedCRS", "name": "x", "id": {"authority": "EPSG", "code": 3857}}'
+    create_duckdb_writer("'POINT(1 2)'::GEOMETRY")(tmp_path / "a.parquet")
+    create_duckdb_writer(f"'POINT(1 2)'::GEOMETRY('{system}')")(tmp_path / "b.parquet")
+    with pytest.raises(InvalidRequestError, match="Export it with one type"):
+        convert(tmp_path)
 
 
 def upload_file(path):
@@ -151,6 +160,13 @@ CSV_CASES = {
     "no_header": b"47110815\n47110816\n",
     "camel_case_date_name": b"n,BookingDate\n1,13-01-26\n",
 }
+
+
+@pytest.mark.parametrize("line", [b"sep=,\n", b"sep=;\r\n", b'"sep=,"\n'])
+def test_line_above_a_single_column_is_not_its_header(line):
+    assert convert(line + b"account\n0047\n48\n") == {"account": ("VARCHAR", ["0047", "48"])}
+    with pytest.raises(InvalidRequestError, match="looks like Markdown"):
+        convert(b"```csv\naccount\n0047\n48\n```\n")
 
 
 def convert_or_refuse(source):

@@ -22,10 +22,12 @@ _HEADER_HINT = (
 )
 _IDENTIFIER_VALUE_PATTERN = re.compile(r"\d{7}|\w@\w+\.\w")
 _TEXT_COMMA_PATTERN = re.compile(r"(?<!\d),|,(?!\d)")
+_SEPARATOR_LINE_PATTERN = re.compile(r'"?sep=."?[\r\n]*', re.IGNORECASE)  # A directive for Excel
 # How files start that are mistaken for CSV. `<DATE>,<AMOUNT>` and `[id],[name]` are headers.
 _FORMAT_PATTERNS = {
     "XML or HTML": re.compile(r"<([?!]|[A-Za-z_][^<>]*>(?! *[,;\t|]))"),
     "JSON": re.compile(r'(\[\s*)*\{\s*"|\[\s*[\["\n]'),
+    "Markdown": re.compile("```"),
     "OFX": re.compile("OFXHEADER:"),
     "QIF": re.compile("!(Type:|Account|Option:)"),
     "a SWIFT message": re.compile(r"\{1:|:(20|940):"),
@@ -79,6 +81,8 @@ def find_header(
     """`head` starts after `skip_lines`. `known_names` are names that the user or the table gave."""
     all_records = parse_records(head, delimiter, options.skip_lines or 0)
     records = [record for record in all_records if record.value_count]
+    if records and options.skip_lines is None and _SEPARATOR_LINE_PATTERN.fullmatch(head[0]):
+        del records[0]
     if not records:
         raise InvalidRequestError("the file has no header")
     if options.skip_lines is not None:

@@ -42,7 +42,9 @@ def open_lake_path(
 ) -> Source | None:
     """Return None unless `root` is a Delta table, or names one version of an Iceberg table."""
     uri = S3_PREFIX + root if location.startswith(S3_PREFIX) else root
-    if location.endswith(_METADATA_SUFFIX) and "://" in location:  # As a catalog states it
+    if location.endswith(_METADATA_SUFFIX) and re.match(
+        r"\w+:/", location
+    ):  # As a catalog states it
         uri = location
     if file_system.isdir(f"{root}/_delta_log"):
         deltalake = _import_extra("deltalake", "delta")

@@ -21,6 +21,7 @@ _NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
 _PLAIN_PATTERN = re.compile(r"\d+|-[1-9]\d*|\d{4}-\d\d-\d\d|[A-Za-z]\w*", re.ASCII)
 _NUMBER_PATTERN = re.compile(r"-?(0|[1-9]\d*)(\.\d+)?", re.ASCII)
 _DATE_PATTERN = re.compile(r"\d{4}-\d\d-\d\d")
+_PLAIN_TYPES = (pyarrow.large_string(), pyarrow.date32())
 _CONVERTED_FORMS = NUMBER_FORMS | {Form.PLUS_INTEGER, Form.POINT_GROUPS}
 
 
@@ -90,6 +91,10 @@ def _compare_column(
 ) -> Piece:
     """Return `piece`, with a problem if its column `name` contradicts the directory's `value`."""
     column = piece.table[name]
+    # Most keys have these types. A query would take longer than reading a small file.
+    is_plain = pyarrow.types.is_integer(column.type) or column.type in _PLAIN_TYPES
+    if is_plain and column.unique().cast(pyarrow.string()).to_pylist() == [value]:
+        return piece
     literal = "NULL::VARCHAR" if value is None else quote_literal(value)
     text = "trim(v, ' ')" if piece.text_kinds.get(name) == "cell" else "v::VARCHAR"
     tests = [f"v::VARCHAR = {literal}", f"{text} = {literal}"]

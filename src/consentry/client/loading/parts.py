@@ -66,6 +66,7 @@ def iter_parts(
     csv_options: CsvOptions,
     table: TableInfo | None,
     report_progress: ProgressCallback,
+    temporary_directory: str | None = None,
 ) -> Generator[EncodedPart]:
     """Yield at least one part. `table` is the existing table if the load appends to one."""
     if isinstance(data, str | os.PathLike):
@@ -73,7 +74,9 @@ def iter_parts(
         data = location if is_file_set(location) else Path(location)
     # A Parquet file is read until the last part. Other sources are copied first.
     with check_unchanged(data) if isinstance(data, Path) and is_parquet(data) else nullcontext():
-        yield from _encode_parts(data, mapping, csv_options, table, report_progress)
+        yield from _encode_parts(
+            data, mapping, csv_options, table, report_progress, temporary_directory
+        )
 
 
 def _encode_parts(
@@ -82,6 +85,7 @@ def _encode_parts(
     csv_options: CsvOptions,
     table: TableInfo | None,
     report_progress: ProgressCallback,
+    temporary_directory: str | None,
 ) -> Iterator[EncodedPart]:
     try:
         is_unmapped = table is None and not any(vars(mapping).values())
@@ -93,7 +97,9 @@ def _encode_parts(
                 yield EncodedPart(data.read_bytes(), row_count)
                 return
         with (
-            tempfile.TemporaryDirectory(prefix="consentry-load-") as directory,
+            tempfile.TemporaryDirectory(
+                prefix="consentry-load-", dir=temporary_directory
+            ) as directory,
             _connect(directory) as connection,
         ):
             workspace = Workspace(connection, Path(directory), report_progress)

@@ -1,5 +1,6 @@
 """Unites the tables of several files into one source, without altering a value."""
 
+import zlib
 from bisect import bisect_right
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
@@ -16,6 +17,7 @@ from consentry.model.errors import InvalidRequestError
 # What the text of a column stands for. Types are inferred as in a CSV file from the first three.
 TextKind = Literal["cell", "number", "time", "string", "json"]
 
+_EXTENSION_KEY = b"ARROW:extension:name"
 # Arrow widens the types of one family exactly.
 _TYPE_FAMILIES = {
     "integer": (pyarrow.types.is_integer,),
@@ -40,8 +42,10 @@ class Piece:
 def _get_family(piece: Piece, column: pyarrow.Field) -> str:
     if kind := piece.text_kinds.get(column.name):
         return "string" if kind == "time" else kind
-    if extension_name := (column.metadata or {}).get(b"ARROW:extension:name"):
-        return str(extension_name.decode())
+    if extension_name := (metadata := column.metadata or {}).get(_EXTENSION_KEY):
+        # The parameters of a GEOMETRY state its coordinate system, at length.
+        checksum = zlib.crc32(metadata.get(b"ARROW:extension:metadata", b""))
+        return f"{extension_name.decode()} with the parameters {checksum:08x}"
     if pyarrow.types.is_timestamp(column.type):
         return f"timestamp in {column.type.tz or 'no zone'}"
     families = (
@@ -95,6 +99,12 @@ def open_pieces(workspace: Workspace, pieces: Sequence[Piece]) -> Source:
         pieces = [replace(piece, table=_normalize_types(piece.table)) for piece in pieces]
     _check_columns(pieces)
     table = pyarrow.concat_tables([piece.table for piece in pieces], promote_options="permissive")
+    # Arrow keeps the metadata of a column's first field, which may be one of only NULLs.
+    fields = (column for piece in pieces for column in piece.table.schema)
+    extensions = {item.name: item for item in fields if _EXTENSION_KEY in (item.metadata or {})}
+    for name, column in extensions.items():
+        column = column.with_type(table[name].type).with_nullable(True)
+        table = table.set_column(table.column_names.index(name), column, table[name])
     kinds_by_name = {
         name: {piece.text_kinds[name] for piece in pieces if name in piece.text_kinds}
         for name in table.column_names
