@@ -12,6 +12,7 @@ from consentry.transport.interface import ConcurrencyLimit, Lane, Request
 from consentry.wire.api import PAGE_SIZE_MAX
 from consentry.wire.attachments import AttachedFrame
 from consentry.wire.consent import Attempt, FenceReceipt
+from consentry.wire.contract import Conditions
 from consentry.wire.dependencies import Dependency
 from consentry.wire.records import PermitSet
 from consentry.wire.retention import OFFER_COUNT_MAX, OutputOffer
@@ -105,6 +106,8 @@ class PermitGrant(Struct, frozen=True):
     permit: Signed
     approval: ApprovalReply | None = None  # Only in the reply to `ProposeAttempt`
     step_key_shares: dict[str, bytes] = {}  # For the escrow alone, by origin id
+    # By origin id: what the issuer's approval of each attached origin requires of a result now
+    attached_conditions: dict[str, Conditions] = {}
 
 
 class FinishedAttempt(Struct, frozen=True):

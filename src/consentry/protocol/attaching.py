@@ -1,7 +1,9 @@
 """Decides whether a contract may read the result of another. That must widen none of its terms."""
 
+from msgspec.structs import replace
+
 from consentry.model.errors import RefusalReason, RefusedError
-from consentry.wire.contract import Contract, is_recipient
+from consentry.wire.contract import Conditions, Contract, is_recipient
 from consentry.wire.runs import ResultTerms
 
 
@@ -27,6 +29,15 @@ def find_widened_term(contract: Contract, terms: ResultTerms) -> str | None:
     if contract.expires_at > terms.expires_at:
         return "it expires earlier than this contract"
     return None
+
+
+def check_attached_result(
+    issuer: str, required: Conditions, checked: Conditions, row_count: int
+) -> None:
+    """P1: a run reads no attached result whose own fetch the conditions `required` would refuse."""
+    if not replace(checked, max_result_rows=row_count).implies(required):
+        cause = "it has tightened its conditions since that result was computed"
+        raise create_attachment_error(issuer, cause)
 
 
 def create_origin_error(member: str) -> RefusedError:

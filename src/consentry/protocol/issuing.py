@@ -154,13 +154,17 @@ def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, G
         state.has_column_limits,
         retention=list_permit_terms(attempt, state.decision, state.stored_keys),
         is_provisional=bool(conditions.pre) and state.has_fragments,
-        attached_conditions={
-            origin_id: required
-            for origin_id, decision in attached.items()
-            if (required := replace(decision.conditions, pre=())) != Conditions()
-        },
     )
     return permit, guarded
+
+
+def get_attached_conditions(contract: Contract, state: IssuerState) -> dict[str, Conditions]:
+    """Return the output conditions that the issuer's approval of each attached origin has now."""
+    return {
+        origin_id: replace(origin.decision.conditions, pre=())
+        for origin_id in contract.attached_origin_ids
+        if (origin := state.origins.get(origin_id)) and origin.decision is not None
+    }
 
 
 def guard_permit(

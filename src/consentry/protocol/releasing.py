@@ -7,7 +7,6 @@ from that, or a paused holder would delay the revocation of every join.
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
-from itertools import product
 from typing import Protocol, assert_never
 
 from msgspec.structs import replace
@@ -21,7 +20,6 @@ from consentry.protocol.approving import (
     create_revoked_error,
     expand_scopes,
 )
-from consentry.protocol.attaching import create_attachment_error
 from consentry.protocol.constraints import merge_constraints
 from consentry.protocol.containment import find_key_flow
 from consentry.protocol.issuing import check_holder, check_members, get_next_roster_key
@@ -276,14 +274,3 @@ def check_result_conditions(
             f"{issuer} has tightened its conditions since the result was computed. "
             "Submit a new contract.",
         )
-
-
-def check_attached_conditions(
-    origins: Iterable[Origin], permits: Mapping[str, Permit], checked: Conditions, row_count: int
-) -> None:
-    """P1: a run reads no attached result whose own fetch today's conditions would refuse."""
-    for origin, (issuer, permit) in product(origins, permits.items()):
-        required = permit.attached_conditions.get(origin.origin_id, Conditions())
-        if not replace(checked, max_result_rows=row_count).implies(required):
-            cause = "it has tightened its conditions since that result was computed"
-            raise create_attachment_error(issuer, cause)

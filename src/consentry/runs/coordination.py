@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections import Counter, defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import ClassVar
@@ -140,6 +140,7 @@ class Coordinator:
         permits: IssuedPermits,
     ) -> None:
         self.statistics = RunStatistics()
+        self.on_change: Callable[[set[str]], object] = len  # Receives an approver's `NotifyChange`
         self._router = router
         self._queue = RunQueue()
         self._resources = resources
@@ -350,6 +351,7 @@ class Coordinator:
 
     def _handle_change(self, peer: Peer, request: NotifyChange) -> None:
         contract_ids = set(request.contract_ids)
+        self.on_change(contract_ids)
         for active in self._active.values():
             run = active.driver.run
             if run.contract_id in contract_ids or run.public_contract_id in contract_ids:

@@ -5,7 +5,8 @@ from collections.abc import Sequence
 
 from msgspec.structs import replace
 
-from consentry.consent.approval.validity import DeliveryPreview, PreviewDeliveries
+from consentry.consent.approval.validity import DeliveryPreview, PreviewApprovals, PreviewDeliveries
+from consentry.consent.contracts import SignedContract
 from consentry.consent.resources.ledger import LedgerResources
 from consentry.consent.resources.peers import PeerResources
 from consentry.escrow.messages import FindEvictions
@@ -13,6 +14,7 @@ from consentry.model.encoding import decode
 from consentry.model.errors import ConsentryError, ErrorInfo, RefusalReason, RefusedError
 from consentry.protocol.releasing import check_result_conditions, create_evicted_error
 from consentry.runs.coordination import RunReport
+from consentry.wire.api import PAGE_SIZE_MAX
 from consentry.wire.runs import ResultReference
 from consentry.wire.views import RunStatus
 
@@ -80,6 +82,24 @@ async def check_final_refusal(resources: PeerResources, report: RunReport) -> No
     (status,) = await add_later_refusals(resources, [report], is_final=True)
     if status.fetch_refusal is not None:
         raise ConsentryError.from_info(status.fetch_refusal)
+
+
+async def find_contract_refusals(
+    resources: PeerResources, entries: Sequence[SignedContract]
+) -> dict[str, DeliveryPreview]:
+    """Return why an approver would refuse each further run, by contract id. A final one wins."""
+    refusals: dict[str, DeliveryPreview] = {}
+    for start in range(0, len(entries), PAGE_SIZE_MAX):
+        contract_ids: dict[str, list[str]] = {}  # By approver
+        for entry in entries[start : start + PAGE_SIZE_MAX]:
+            for member in entry.contract.approvers:
+                contract_ids.setdefault(member, []).append(entry.contract_id)
+        requests = {member: PreviewApprovals(tuple(ids)) for member, ids in contract_ids.items()}
+        for member, reply in (await resources.poll_members(requests, _TIMEOUT_SECONDS)).items():
+            for contract_id in filter(reply.__contains__, contract_ids[member]):
+                if contract_id not in refusals or refusals[contract_id].is_provisional:
+                    refusals[contract_id] = reply[contract_id]
+    return refusals
 
 
 def record_refusal(resources: LedgerResources, status: RunStatus, refusal: ErrorInfo) -> None:

@@ -7,13 +7,15 @@ fire one window start one run, and a stop takes the record of the next window.
 import asyncio
 import logging
 from bisect import bisect_left
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from consentry.consent.approval.children import PARENT_REFUSAL_SUFFIX
+from consentry.consent.approval.validity import DeliveryPreview
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.resources.data import EngineResources
 from consentry.contracts.standing import get_windows
@@ -35,6 +37,7 @@ from consentry.runs.children import draft_child, register_child
 from consentry.runs.coordination import Coordinator
 from consentry.runs.driver import commit_outcome
 from consentry.runs.open_runs import RUN_GROUP
+from consentry.runs.refusals import find_contract_refusals
 from consentry.runs.submissions import Submission, Submissions
 from consentry.runtime.tasks import Backoff, gather_or_cancel
 from consentry.wire.records import AUDIT_TOPIC, EventRecord
@@ -53,6 +56,8 @@ from consentry.wire.views import ScheduleInfo, ScheduleState
 UNFINISHED_RUN_COUNT_MAX = 4
 _STANDBY_SECONDS = 2.0  # For each earlier node in the order of takeover
 _SLEEP_SECONDS_MAX = 30.0  # The clock may be corrected, and an outcome may arrive unnoticed.
+_CHECK_INTERVAL_SECONDS = 60.0  # Per node index. It finds the refusals whose hint was lost.
+_IDLE_SECONDS_MIN = 10.0
 _REQUEST_ID = "schedule"  # All nodes' submissions of a window are copies of one request.
 _LOST_ROLE = "its user no longer has the analyst role"
 
@@ -112,6 +117,9 @@ class Schedules:
         ledger.add_listener(get_outcome_key(""), self._observe_outcome)
         for record in ledger.list_open_local(SCHEDULE_GROUP):
             self._add_schedule(record)
+        self._coordinator.on_change = self._observe_change
+        interval_seconds = (1 + self._resources.environment.node.index) * _CHECK_INTERVAL_SECONDS
+        self._resources.tasks.start_periodic(interval_seconds, self._check_idle_schedules)
 
     async def list_schedules(
         self, user: User, cursor: tuple[float, str] | None = None, limit: int = 100
@@ -125,7 +133,13 @@ class Schedules:
             limit=limit,
             is_descending=True,
         )
-        return await gather_or_cancel(map(self._describe, records))
+        infos = await gather_or_cancel(map(self._describe, records))
+        refusals = await self._end_refused([i.contract_id for i in infos if i.state == "active"])
+        for index, (record, info) in enumerate(zip(records, infos, strict=True)):
+            if (preview := refusals.get(info.contract_id)) and preview.refusal:
+                suspended = replace(info, state="suspended", message=preview.refusal.message)
+                infos[index] = suspended if preview.is_provisional else await self._describe(record)
+        return infos
 
     async def stop_schedule(
         self, user: User, contract_id: str, outcome: RequestOutcome = UNRECORDED
@@ -151,6 +165,36 @@ class Schedules:
         for schedule in self._schedules.values():
             if schedule.first_run.user == user:
                 self._resources.tasks.start(self._end_schedule(schedule, "stopped", _LOST_ROLE))
+
+    async def _end_refused(self, contract_ids: Iterable[str]) -> dict[str, DeliveryPreview]:
+        """Ask the approvers, and end each schedule with a final refusal. Return all refusals."""
+        schedules = {key: self._schedules[key] for key in contract_ids if key in self._schedules}
+        parents = [schedule.parent for schedule in schedules.values()]
+        refusals = await find_contract_refusals(self._resources, parents)
+        await gather_or_cancel(
+            self._end_schedule(schedules[contract_id], "refused", preview.refusal.message)
+            for contract_id, preview in refusals.items()
+            if preview.refusal and not preview.is_provisional
+        )
+        return refusals
+
+    def _select_idle(self, contract_ids: Iterable[str]) -> list[str]:
+        """Return the schedules whose next run will not soon meet an approver's refusal anyway."""
+        horizon = self._resources.environment.get_time() + _IDLE_SECONDS_MIN
+        return [
+            contract_id
+            for contract_id in contract_ids
+            if (schedule := self._schedules.get(contract_id))
+            and schedule.fired_count < len(schedule.ends)
+            and schedule.ends[schedule.fired_count] > horizon
+        ]
+
+    async def _check_idle_schedules(self) -> None:
+        await self._end_refused(self._select_idle(self._schedules))
+
+    def _observe_change(self, contract_ids: Collection[str]) -> None:
+        if idle_ids := self._select_idle(sorted(contract_ids)):
+            self._resources.tasks.start(self._end_refused(idle_ids))
 
     async def _describe(self, record: Record) -> ScheduleInfo:
         schedule = await self._load_schedule(record)

@@ -103,8 +103,6 @@ class Permit(Tagged, frozen=True, omit_defaults=True):
     has_column_limits: bool = False  # Execution only: the issuer limits a table that is read
     retention: tuple[RetentionTerm, ...] = ()  # Execution only: its terms with this escrow
     is_provisional: bool = False  # Execution only: the issuer has yet to check its preconditions
-    # By origin id: what the issuer's approval of that attached origin requires of a result today
-    attached_conditions: dict[str, Conditions] = field(default_factory=dict)
 
 
 class DeliveryEnd(Tagged, frozen=True):

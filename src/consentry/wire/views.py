@@ -18,7 +18,7 @@ RunState = Literal["pending_approval", "running", "ready", "refused"]
 ContractState = Literal[
     "pending", "approved", "rejected", "revoked", "expired", "hosted", "withdrawn", "suspended"
 ]
-ScheduleState = Literal["active", "stopped", "refused", "finished"]
+ScheduleState = Literal["active", "suspended", "stopped", "refused", "finished"]
 PendingField = Literal["requester", "user", "purpose", "template"]
 DecisionAction = Literal["approve", "review", "reject"]
 # In the order in which a run passes them. `dispatch` is the time between the driver and the escrow,
@@ -170,7 +170,7 @@ class ScheduleInfo(Struct, frozen=True, kw_only=True):
     every_seconds: int
     window_seconds: int
     state: ScheduleState
-    message: str  # Why it has ended
+    message: str  # Why it has ended, or is suspended
     run_count: int  # The windows that have a run
     latest_run_id: str
     next_window_end: float | None  # In the past while earlier runs delay it
@@ -230,6 +230,14 @@ class Explanation(Struct, frozen=True, kw_only=True):
     tasks: tuple[TaskView, ...] = ()  # The task graph, without stages and reuse
 
 
+class AttachedOrigin(Struct, frozen=True):
+    """A contract whose result an attached run derives from, and the local tables that it read."""
+
+    contract_id: str
+    title: str
+    tables: tuple[str, ...]
+
+
 class ContractInfo(Struct, frozen=True, kw_only=True):
     """A contract as the local member's officers and auditors see it."""
 
@@ -250,6 +258,7 @@ class ContractInfo(Struct, frozen=True, kw_only=True):
     revoked_by: str | None = None  # An officer, or "policy". `decided_by` had approved it
     # What the local member has waived, or while the contract is pending, would have to waive
     group_size_waiver: GroupSizeWaiver | None = None
+    attached_origins: tuple[AttachedOrigin, ...] = ()  # Only for officers and auditors
 
 
 class PendingGroup(Struct, frozen=True):

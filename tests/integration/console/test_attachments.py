@@ -1,5 +1,8 @@
 """Attaching a file and a run in the editor, and fetching a partition."""
 
+import re
+
+import pyarrow
 from playwright.sync_api import expect
 
 from tests.support.console import click, submit_contract
@@ -33,3 +36,19 @@ def test_editor_attaches_a_file_and_a_run(alliance, open_console, tmp_path):
     expect(page.get_by_text("is a frame of 2 rows")).to_be_visible()
     click(page, "Submit for approval")
     expect(page.locator(".result td")).to_have_text(["bank_01", "BIGINT", "007", "7"])
+
+
+def test_review_names_the_own_data_behind_an_attached_run(alliance, open_console):
+    alliance.connect("bank_02", "admin").load_table("balances", pyarrow.table({"amount": [5]}))
+    sql = "SELECT amount FROM bank_02.balances"
+    origin = submit_contract(alliance, sql, owners=["bank_02"], title="All balances")
+    origin.wait(60)
+    contract = {"purpose": "testing", "owners": ["bank_01"], "sql": "FROM attached.earlier"}
+    run = alliance.connect("bank_01").submit(contract, attachments={"earlier": origin})
+    run.wait(60)
+    page = open_console("bank_02", "officer", "#/contracts")
+    expect(page.get_by_text("balances (attached result)")).to_be_visible()
+    page = open_console("bank_02", "officer", f"#/contracts/{run.contract_id}")
+    expect(page.get_by_text("derives from data of bank_02: balances")).to_be_visible()
+    click(page, "All balances", role="link")
+    expect(page).to_have_url(re.compile(origin.contract_id))

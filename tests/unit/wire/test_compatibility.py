@@ -19,7 +19,9 @@ from tests.support.formats import (
 # By the path of an addition: the check that keeps it from earlier releases, or why they may drop it
 GUARDED_ADDITIONS: dict[str, str] = {
     "URGENT request LedgerBatch.operations.key_prefix": "the coordinator filters the replies",
-    "signed Permit.attached_conditions": "an escrow of version 6 omits only that check",
+    "NORMAL response ProposeAttempt.attached_conditions": "version 6 omits only that check",
+    "NORMAL request PreviewApprovals": "the caller treats a node of version 6 as silent",
+    "NORMAL response PreviewApprovals": "the caller treats a node of version 6 as silent",
 }
 
 FIELDS = [("name", str), ("state", Literal["a", "b"], "a"), ("count", int, 0)]

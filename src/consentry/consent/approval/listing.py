@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from consentry.consent.approval.contract_states import ContractStates
 from consentry.consent.approval.decisions import Decisions
+from consentry.consent.approval.dependencies import list_attached_origins
 from consentry.consent.approval.endorsements import (
     list_endorsements,
     list_endorsers,
@@ -28,11 +29,11 @@ from consentry.model.errors import (
 )
 from consentry.model.identity import User
 from consentry.runtime.tasks import gather_or_cancel
-from consentry.wire.contract import Conditions, is_recipient
+from consentry.wire.contract import Conditions, Contract, is_recipient
 from consentry.wire.records import (
     CONTRACT_TOPIC,
 )
-from consentry.wire.views import ContractInfo, PendingField, PendingGroup
+from consentry.wire.views import AttachedOrigin, ContractInfo, PendingField, PendingGroup
 
 Cursor = tuple[float, str]
 
@@ -125,7 +126,8 @@ class ContractListing:
         name = f"{self._resources.member}/{user.name}"
         if name != info.requester and not is_recipient(name, info.contract.recipients):
             user.require_role("officer", "auditor")
-        return info
+        is_analyst_only = user.roles.isdisjoint(("officer", "auditor"))
+        return replace(info, attached_origins=()) if is_analyst_only else info
 
     async def describe_contract(self, contract_id: str) -> ContractInfo:
         entry = await self._contracts.get_contract(contract_id)
@@ -166,4 +168,15 @@ class ContractListing:
             template_hash=get_template_hash(contract),
             function_hash=get_function_hash(contract),
             contract=contract,
+            attached_origins=await self._describe_origins(contract),
         )
+
+    async def _describe_origins(self, contract: Contract) -> tuple[AttachedOrigin, ...]:
+        """Return the origins that read a table of this member, by the ids that users see."""
+        origins = {}
+        for contract_id in await list_attached_origins(self._resources, contract.attachments):
+            entry = await self._contracts.get_contract(contract_id)
+            if tables := tuple(entry.contract.get_tables(self._resources.member)):
+                title = entry.contract.title
+                origins[entry.public_id] = AttachedOrigin(entry.public_id, title, tables)
+        return tuple(origins.values())

@@ -5,6 +5,7 @@ Nothing here authorizes a release: only a permit does.
 
 import asyncio
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from itertools import chain
 from typing import Annotated
 
@@ -21,7 +22,7 @@ from consentry.consent.approval.dependencies import (
 )
 from consentry.consent.approval.policies import Policies, PolicyVersion
 from consentry.consent.approval.renewals import Renewals, describe_missing_officers
-from consentry.consent.contracts import Contracts
+from consentry.consent.contracts import Contracts, is_contract_id
 from consentry.consent.resources.ledger import LedgerResources
 from consentry.consent.resources.peers import PeerResources
 from consentry.consent.rollback.hold import create_void_error
@@ -35,6 +36,7 @@ from consentry.protocol.approving import (
     check_unrevoked,
     renew_approval,
 )
+from consentry.protocol.attaching import create_origin_error
 from consentry.protocol.issuing import check_escrow
 from consentry.transport.interface import Peer, Request
 from consentry.wire.api import PAGE_SIZE_MAX
@@ -59,6 +61,13 @@ class PreviewDeliveries(Request[dict[int, DeliveryPreview]], frozen=True):
     results: Annotated[tuple[tuple[str, tuple[str, ...], str], ...], Meta(max_length=PAGE_SIZE_MAX)]
     # Record each renewal, as a request for a permit would, so that every refusal is final (P4).
     is_final: bool = False
+
+
+class PreviewApprovals(Request[dict[str, DeliveryPreview]], frozen=True):
+    """Requester to approver. The reply has those of the contracts that can have no further run."""
+
+    tag = "PreviewApprovals"
+    contract_ids: Annotated[tuple[str, ...], Meta(max_length=PAGE_SIZE_MAX)]
 
 
 def list_usable_escrows(approvals: Iterable[DecisionRecord]) -> set[str]:
@@ -105,6 +114,7 @@ class Validity:
 
     def start(self) -> None:
         self._resources.transport.register(PreviewDeliveries, self._handle_request)
+        self._resources.transport.register(PreviewApprovals, self._preview_approvals)
 
     async def preview_renewal(
         self,
@@ -177,6 +187,46 @@ class Validity:
     async def _record_renewal(self, contract_id: str, policy_version: int) -> DecisionRecord:
         entry = await self._contracts.get_contract(contract_id)
         return await self._renewals.get_current_approval(entry, policy_version)
+
+    async def _preview_approvals(
+        self, peer: Peer, request: PreviewApprovals
+    ) -> dict[str, DeliveryPreview]:
+        resources, member = self._resources, self._resources.member
+        dependencies = {}
+        for contract_id in filter(is_contract_id, request.contract_ids):
+            with suppress(NotFoundError):
+                contract = (await self._contracts.get_contract(contract_id)).contract
+                if peer.member == contract.requester:
+                    contract_ids = await list_approval_dependencies(
+                        resources, contract_id, contract
+                    )
+                    dependencies[contract_id] = contract_ids
+            await asyncio.sleep(0)  # Local reads do not yield to the event loop
+        all_ids = list(dict.fromkeys(chain.from_iterable(dependencies.values())))
+        decisions, stored_keys, current = await self._read_state(all_ids)
+        previews = {}
+        for contract_id in filter(decisions.__contains__, dependencies):
+            approvals = {
+                key: decisions[key] for key in dependencies[contract_id] if key in decisions
+            }
+            is_provisional = False
+            try:
+                for key, decision in approvals.items():
+                    if key != contract_id and not decision.is_approved:
+                        raise create_origin_error(member)
+                    check_approved(member, decision)
+                    check_unrevoked(member, decision, stored_keys)
+                renewals = await self.apply_to_dependencies(approvals, current)
+                is_provisional = renewals != approvals
+                check_approved(member, renewals[contract_id])
+                if describe_refusal(renewals, contract_id) is not None:
+                    raise create_origin_error(member)  # The requester may not know that origin.
+            except RefusedError as error:
+                previews[contract_id] = DeliveryPreview(
+                    error.to_info(), is_provisional=is_provisional
+                )
+            await asyncio.sleep(0)
+        return previews
 
     async def _handle_request(
         self, peer: Peer, request: PreviewDeliveries

@@ -26,6 +26,7 @@ from consentry.protocol.issuing import (
     PermitRequest,
     check_request,
     decide_permit,
+    get_attached_conditions,
     get_next_roster_key,
     guard_permit,
 )
@@ -159,7 +160,11 @@ class Permits:
         # The votes of rolled-back nodes may have completed the append.
         await self._check_hold(attempt, contract)
         shares = create_key_shares(resources.signer, contract, attempt, permit)
-        return PermitGrant(resources.signer.sign(permit), step_key_shares=shares)
+        return PermitGrant(
+            resources.signer.sign(permit),
+            step_key_shares=shares,
+            attached_conditions=get_attached_conditions(contract, state),
+        )
 
     def start_write(
         self,

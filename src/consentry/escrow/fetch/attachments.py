@@ -2,6 +2,7 @@
 
 import asyncio
 from functools import partial
+from itertools import product
 
 from consentry.consent.contracts import Contracts
 from consentry.consent.messages import FrameRequest
@@ -24,11 +25,12 @@ from consentry.model.encoding import decode, encode
 from consentry.model.errors import NotFoundError, RefusalReason, RefusedError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.protocol.attaching import (
+    check_attached_result,
     create_attachment_error,
     find_widened_term,
     get_result_terms,
 )
-from consentry.protocol.releasing import are_origins_permitted, check_attached_conditions
+from consentry.protocol.releasing import are_origins_permitted
 from consentry.runtime.tasks import gather_or_cancel
 from consentry.runtime.timings import enter_phase
 from consentry.transport.hedging import rank_from_node
@@ -128,8 +130,9 @@ class AttachedInputs:
             cause = "an approver of a contract behind it has not permitted this one"
         if cause is not None:
             raise create_attachment_error(resources.member, cause)
-        permits = self._execution.held.permits
-        check_attached_conditions(origins, permits, result.conditions, result.row_count)
+        for (issuer, grant), item in product(self._execution.held.grants.items(), origins):
+            if (required := grant.attached_conditions.get(item.origin_id)) is not None:
+                check_attached_result(issuer, required, result.conditions, result.row_count)
         try:
             await resources.blobs.ensure_local(result.blob)
         except NotFoundError:

@@ -242,9 +242,7 @@ MUTATIONS = {
     **group_mutations(
         lower_limit_of_attached_run,
         attached_result_not_checked=[
-            Edit(
-                "protocol.releasing:check_attached_conditions", "if not replace", "if 0 and replace"
-            )
+            Edit("protocol.attaching:check_attached_result", "if not replace", "if 0 and replace")
         ],
     ),
 }

@@ -8,6 +8,8 @@ function describeOwnTables(info) {
   const tables = new Set(
     info.flows.filter((flow) => flow.owner === session.member).map((flow) => flow.table),
   );
+  for (const table of (info.attached_origins ?? []).flatMap((origin) => origin.tables))
+    if (!tables.has(table)) tables.add(`${table} (attached result)`);
   return [
     [...tables].join(", ") || "None",
     createSubtext(formatCount(info.contract.owners.length, "owner")),

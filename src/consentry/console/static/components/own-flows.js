@@ -3,7 +3,7 @@
 import { tags } from "../core/dom.js";
 import { session } from "../core/session.js";
 import { createTable } from "./tables.js";
-import { createBadge, createFields } from "./widgets.js";
+import { createBadge, createContractLink, createFields } from "./widgets.js";
 
 const { code, div, h3, p } = tags;
 
@@ -59,17 +59,30 @@ function createTableSection(contract, table, flows, tableInfo) {
   );
 }
 
-/** `ownTables` is the response of `GET /v1/tables`. */
-export function createOwnFlows({ contract, flows }, ownTables) {
-  const ownFlows = flows.filter((flow) => flow.owner === session.member);
-  if (ownFlows.length === 0)
-    return p(`No data. This contract reads no table of ${session.member}.`);
-  return [...Map.groupBy(ownFlows, (flow) => flow.table)].map(([table, tableFlows]) =>
-    createTableSection(
-      contract,
-      table,
-      tableFlows,
-      ownTables.find((info) => info.name === table),
-    ),
+function createOriginSection({ contract_id, title, tables }) {
+  return p(
+    `It reads a stored result that derives from data of ${session.member}: `,
+    code(tables.join(", ")),
+    ", released under ",
+    createContractLink(contract_id, title),
+    ".",
   );
+}
+
+/** `ownTables` is the response of `GET /v1/tables`. */
+export function createOwnFlows({ contract, flows, attached_origins = [] }, ownTables) {
+  const ownFlows = flows.filter((flow) => flow.owner === session.member);
+  if (ownFlows.length === 0 && attached_origins.length === 0)
+    return p(`No data. This contract reads no table of ${session.member}.`);
+  return [
+    ...attached_origins.map(createOriginSection),
+    ...[...Map.groupBy(ownFlows, (flow) => flow.table)].map(([table, tableFlows]) =>
+      createTableSection(
+        contract,
+        table,
+        tableFlows,
+        ownTables.find((info) => info.name === table),
+      ),
+    ),
+  ];
 }

@@ -10,7 +10,8 @@ import { callApi, getQualifiedName, hasRole } from "../core/session.js";
 const { a, p } = tags;
 
 const mayStop = (item) =>
-  item.state === "active" && (item.requester === getQualifiedName() || hasRole("officer"));
+  ["active", "suspended"].includes(item.state) &&
+  (item.requester === getQualifiedName() || hasRole("officer"));
 
 export async function renderPage({ signal }) {
   const confirmStop = async ({ contract_id }) =>
