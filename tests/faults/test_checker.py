@@ -57,6 +57,13 @@ def renew_around_a_second_reinstatement(script, renewed_at):
     script.add_call("reinstate", 125, bank="b", kind="escrow", name="a", generation=2)
 
 
+def renew_after_the_only_reinstatement(script):
+    add_analysis_without_an_escrow(script, "a", 80)
+    script.add_call("reinstate", 107, bank="b", kind="escrow", name="a")
+    details = {"escrows": ["a", "e"], "is_reevaluation": True}
+    script.add_record("b", "approval", 110, contract_id="contract_new", details=details)
+
+
 def add_keys_to_a_transfer(script, byte_count):
     """The release has 9,000 bytes of rows, and the keys of 10 outputs."""
     add_reuse_of_outputs(script)
@@ -381,6 +388,8 @@ VIOLATIONS = {
         "renewal_lists_the_revoked_escrow": renew_with_an_omitted_escrow,
         "renewal_before_a_revocation": lambda s: renew_around_a_second_reinstatement(s, 110),
         "renewal_during_a_revocation": lambda s: renew_around_a_second_reinstatement(s, 123),
+        "renewal_adds_a_reinstated_escrow": lambda s: renew_around_a_second_reinstatement(s, 128),
+        "renewal_follows_the_only_reinstatement": renew_after_the_only_reinstatement,
         "run_at_an_omitted_escrow": lambda s: add_analysis_without_an_escrow(s, "e", 80),
         "escrow_revoked_later": lambda s: add_analysis_without_an_escrow(s, "a", 110),
         "exchange": add_exchange_after_a_revocation,
@@ -592,7 +601,6 @@ PERMITTED = {
     "own_partition": lambda s: s.add_partitioned_analysis("a"),
     "keys_of_retained_outputs": lambda s: add_keys_to_a_transfer(s, 12_800),
     "second_revocation_of_an_omitted_escrow": revoke_an_omitted_escrow_again,
-    "renewal_adds_a_reinstated_escrow": lambda s: renew_around_a_second_reinstatement(s, 128),
     "approval_omits_a_revoked_escrow": lambda s: add_analysis_without_an_escrow(s, "a", 80),
     "new_contract_after_a_reinstatement": lambda s: (
         s.add_revocation(80, PURPOSE_SCOPE),

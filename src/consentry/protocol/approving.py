@@ -5,7 +5,7 @@ from collections.abc import Iterable, Sequence
 from msgspec.structs import replace
 
 from consentry.model.errors import RefusalReason, RefusedError
-from consentry.wire.consent import Scope
+from consentry.wire.consent import MEMBER_SCOPE_KINDS, Scope
 from consentry.wire.contract import Contract, GroupSizeWaiver
 from consentry.wire.dependencies import InvalidatedSet
 from consentry.wire.records import (
@@ -92,6 +92,27 @@ def check_unrevoked(member: str, decision: DecisionRecord, stored_keys: Sequence
         raise create_revoked_error(member, None)
 
 
+def list_barred_escrows(approval: DecisionRecord, proposal: DecisionRecord) -> list[str]:
+    """P1, P4: return the escrows of `proposal` that no renewal adds to `approval`.
+
+    These are the ones that it has dropped, and those that a revocation may have kept out of it.
+    """
+    earlier_scopes = {item.scope for item in approval.scopes}
+    revoked_names = {
+        item.scope.name
+        for item in proposal.scopes
+        if item.scope.kind in MEMBER_SCOPE_KINDS
+        and item.scope not in earlier_scopes
+        and item.generation > 0
+    }
+    return [
+        escrow
+        for escrow in proposal.escrows
+        if escrow not in approval.escrows
+        and (Scope("escrow", escrow) in earlier_scopes or escrow in revoked_names)
+    ]
+
+
 def renew_approval(
     member: str, approval: DecisionRecord, proposal: DecisionRecord, revoked_scope: Scope | None
 ) -> DecisionRecord:
@@ -103,11 +124,8 @@ def renew_approval(
     earlier_scopes = {item.scope for item in expand_scopes(approval.scopes)}
     if revoked_scope in earlier_scopes:  # The revocation's own record is already final.
         raise create_revoked_error(member, revoked_scope)
-    escrows = tuple(
-        escrow
-        for escrow in proposal.escrows
-        if escrow in approval.escrows or Scope("escrow", escrow) not in earlier_scopes
-    )
+    barred_escrows = list_barred_escrows(approval, proposal)
+    escrows = tuple(escrow for escrow in proposal.escrows if escrow not in barred_escrows)
     if revoked_scope is not None:
         reason, cause = RefusalReason.REVOKED, f"the {revoked_scope.kind} it depends on is revoked"
     elif not proposal.is_approved:
@@ -121,7 +139,7 @@ def renew_approval(
             f"safe form, because {waiver.reason}"
         )
     elif not escrows:
-        reason, cause = RefusalReason.NO_TRUSTED_ESCROW, "it has ceased to trust each escrow once"
+        reason, cause = RefusalReason.NO_TRUSTED_ESCROW, "it has distrusted or revoked each escrow"
     else:
         return replace(
             proposal,

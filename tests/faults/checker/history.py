@@ -32,8 +32,7 @@ class Analysis:
     deliveries: list = field(default_factory=list)
     permits: list = field(default_factory=list)
     approved_at: dict = field(default_factory=dict)  # Bank -> time, from its audit trail
-    approved_escrows: dict = field(default_factory=dict)  # Bank -> those of its first approval
-    escrow_approved_at: dict = field(default_factory=dict)  # (bank, escrow) -> earliest time
+    named_escrows: set = field(default_factory=set)  # (bank, escrow) of any of its approvals
 
     @property
     def contract_id(self):
@@ -86,9 +85,7 @@ class Analysis:
 
     def add_approval(self, bank, time, escrows):
         self.approved_at.setdefault(bank, time)
-        self.approved_escrows.setdefault(bank, escrows)
-        for key in ((bank, escrow) for escrow in escrows):
-            self.escrow_approved_at[key] = min(time, self.escrow_approved_at.get(key, math.inf))
+        self.named_escrows.update((bank, escrow) for escrow in escrows)
 
     def list_complete_fetches(self, is_rerun=False):
         fetches = (fetch for fetch in self.fetches if fetch["outcome"] == "ok")
@@ -271,32 +268,27 @@ class History:
         return None
 
     def _is_omitted_escrow(self, analysis, revocation):
-        """Return whether the approval left out the revoked member, which had no other role."""
+        """Return whether every approval left out the revoked member, which had no other role."""
         bank, member, skew = revocation.bank, revocation.name, self.clock_skew_seconds
         is_party = member in (*analysis.approvers, analysis.recipient, *analysis.partition_banks)
         return (
             (revocation.kind == "escrow" or (revocation.kind == "counterparty" and not is_party))
-            and member not in analysis.approved_escrows.get(bank, [member])
+            and bank in analysis.approved_at
+            and (bank, member) not in analysis.named_escrows
             and (
                 analysis.approved_at[bank] + skew > revocation.requested_at
                 or self._was_omitted_earlier(analysis, revocation)
             )
             and not any(
-                permit["bank"] == bank
-                and permit["details"]["holder"].startswith(f"{member}/")
-                and permit["start"] + skew < revocation.reinstatement_requested_at
+                permit["bank"] == bank and permit["details"]["holder"].startswith(f"{member}/")
                 for permit in analysis.list_permits("execution")
             )
         )
 
     def _was_omitted_earlier(self, analysis, revocation):
-        """Return whether an earlier revocation omitted the member, and no renewal added it.
-
-        A renewal after the reinstatement of `revocation` depends on the scope's next generation.
-        """
+        """Return whether a revocation that preceded the approval omitted the member."""
         bank, member, skew = revocation.bank, revocation.name, self.clock_skew_seconds
-        added_at = analysis.escrow_approved_at.get((bank, member), math.inf)
-        return added_at + skew >= revocation.reinstatement_requested_at and any(
+        return any(
             (earlier.bank, earlier.name) == (bank, member)
             and earlier.requested_at < analysis.approved_at[bank] + skew
             for earlier in self.list_revocations(analysis)

@@ -15,9 +15,11 @@ from consentry.wire.contract import ScheduleDraft
 from consentry.wire.parameter_limits import ParameterLimits
 from tests.support.simulator.alliance.clients import call_any_node
 from tests.support.simulator.alliance.dependency_scenarios import (
+    OMISSION_CASES,
     POLICY_CASES,
     REVOCATION_CASES,
     lower_limit_of_attached_run,
+    reinstate_omitted_escrow,
     revoke_dependency,
     tighten_policy_of_dependency,
 )
@@ -38,6 +40,11 @@ def test_all_views_agree_after_a_revocation(seed):
 @pytest.mark.parametrize("seed", range(len(POLICY_CASES)))
 def test_all_views_agree_under_a_stricter_policy(seed):
     run_simulation(tighten_policy_of_dependency(seed))
+
+
+@pytest.mark.parametrize("seed", range(len(OMISSION_CASES)))
+def test_no_renewal_adds_an_escrow_that_a_revocation_omitted(seed):
+    run_simulation(reinstate_omitted_escrow(seed))
 
 
 @pytest.mark.parametrize("seed", range(6))

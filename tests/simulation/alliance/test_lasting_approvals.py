@@ -30,7 +30,7 @@ def test_trusting_a_revoked_escrow_ends_no_approval():
 
 
 @pytest.mark.parametrize("is_renewed", [False, True])
-def test_revocation_covers_an_omitted_escrow_only_after_a_renewal_adds_it(is_renewed):
+def test_revocation_never_covers_an_omitted_escrow(is_renewed):
     async def run_scenario():
         async with start_workload(0) as workload:
             officer, scope = workload.officers[OWNERS[0]], Scope("escrow", OWNERS[1])
@@ -42,7 +42,7 @@ def test_revocation_covers_an_omitted_escrow_only_after_a_renewal_adds_it(is_ren
                 await officer.apply_policy(replace(INITIAL_POLICY, max_result_rows=100))
             assert await analyst.fetch_result(REQUESTER)
             await officer.revoke(Scope("counterparty", scope.name))
-            assert await analyst.fetch_result(REQUESTER) is not is_renewed
+            assert await analyst.fetch_result(REQUESTER)
 
     run_simulation(run_scenario())
 

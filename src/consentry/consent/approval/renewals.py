@@ -27,6 +27,7 @@ from consentry.protocol.approving import (
     check_approved,
     check_unrevoked,
     inherit_approval,
+    list_barred_escrows,
     renew_approval,
 )
 from consentry.wire.consent import MEMBER_SCOPE_KINDS
@@ -208,7 +209,7 @@ class Renewals:
     async def _assess_renewal(
         self, entry: SignedContract, decision: DecisionRecord, *, is_by_officer: bool
     ) -> Assessment:
-        """Add no revoked escrow to `decision`, which that revocation has never covered."""
+        """Add no scope of an escrow that is or was revoked, since `decision` does not gain it."""
         omitted: list[str] = []
         while True:
             assessment = await self._decisions.assess_contract(
@@ -216,9 +217,12 @@ class Renewals:
             )
             scope = assessment.revoked_scope
             added = set(assessment.evaluation.escrows).difference(decision.escrows, omitted)
-            if scope is None or scope.kind not in MEMBER_SCOPE_KINDS or scope.name not in added:
+            barred = added.intersection(list_barred_escrows(decision, assessment.proposal))
+            if scope is not None and scope.kind in MEMBER_SCOPE_KINDS and scope.name in added:
+                barred.add(scope.name)
+            if not barred:
                 return assessment
-            omitted.append(scope.name)
+            omitted += sorted(barred)
 
     async def _reevaluate(
         self, entry: SignedContract, decision: DecisionRecord, *, has_new_uses: bool = False

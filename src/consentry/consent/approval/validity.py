@@ -40,9 +40,9 @@ from consentry.protocol.attaching import create_origin_error
 from consentry.protocol.issuing import check_escrow
 from consentry.transport.interface import Peer, Request
 from consentry.wire.api import PAGE_SIZE_MAX
-from consentry.wire.consent import Scope
+from consentry.wire.consent import MEMBER_SCOPE_KINDS, Scope
 from consentry.wire.contract import Conditions, Contract
-from consentry.wire.records import DecisionRecord, get_scope_prefix
+from consentry.wire.records import DecisionRecord, ScopeGeneration, get_scope_prefix
 
 
 class DeliveryPreview(Struct, frozen=True):
@@ -138,12 +138,26 @@ class Validity:
             reason=evaluation.reason,
             conditions=evaluation.conditions,
             escrows=evaluation.escrows,
+            scopes=self._list_added_scopes(approval, evaluation),
             rule=evaluation.rule,
             group_size_waiver=evaluation.group_size_waiver,
         )
         proposal = await self._renewals.check_earlier_size(contract, policy, approval, proposal)
         return renew_approval(
             member, approval, proposal, self._find_revoked_rule(approval, evaluation)
+        )
+
+    def _list_added_scopes(
+        self, approval: DecisionRecord, evaluation: Evaluation
+    ) -> tuple[ScopeGeneration, ...]:
+        """Return the first unrevoked generation of each scope of the escrows that are new."""
+        added = (escrow for escrow in evaluation.escrows if escrow not in approval.escrows)
+        scopes = (Scope(kind, escrow) for escrow in added for kind in MEMBER_SCOPE_KINDS)
+        return tuple(
+            ScopeGeneration(scope, current.generation + is_revoked)
+            for scope in scopes
+            for record in [self._resources.ledger.get_last_local(get_scope_prefix(scope))]
+            for current, is_revoked in [get_generation(scope, record)]
         )
 
     def _find_revoked_rule(self, approval: DecisionRecord, evaluation: Evaluation) -> Scope | None:

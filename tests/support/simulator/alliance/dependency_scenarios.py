@@ -207,8 +207,49 @@ async def lower_limit_of_attached_run(seed):
         workload.world.require((state == "ready") == is_delivered, "P1", message)
 
 
+OMISSION_CASES = list(
+    product(("escrow", "counterparty"), ("rule", "officer", "standing"), (False, True))
+)
+
+
+async def reinstate_omitted_escrow(seed):
+    """The revocation keeps the escrow out of the first approval, or out of a renewal."""
+    kind, approver, is_trusted_later = OMISSION_CASES[seed % len(OMISSION_CASES)]
+    async with start_workload(seed) as workload:
+        world, officer, scope = workload.world, workload.officers[REVOKER], Scope(kind, OWNERS[0])
+        workload.may_reject = False
+        if is_trusted_later:
+            await officer.apply_policy(_FIRST_POLICY)
+        generation = await officer.revoke(scope)
+        fields = {"run_parameters": _LIMITS} if approver == "standing" else {"max_runs": 9}
+        fields |= {"purpose": "research" if approver == "officer" else "fraud"}
+        draft = workload.create_draft(owners=(REVOKER,), escrows=(scope.name, ESCROW), **fields)
+        first = await workload.run_analysis(draft)
+        await officer.apply_policy(INITIAL_POLICY)
+        await _start_run(workload, first)
+        await officer.reinstate(scope, generation)
+        policy = create_policy(replace(INITIAL_POLICY, trusted_escrows=(scope.name,)))
+        preview = await _call_revoker(
+            workload, lambda node: node.policy_previews.preview_policy(OFFICER, policy)
+        )
+        await officer.apply_policy(replace(INITIAL_POLICY, max_result_rows=100))
+        for _ in range(2):
+            status = (await _start_run(workload, first)).status
+            escrows = world.checker.consents[REVOKER].approvals[status.executed_contract_id]
+            world.require(scope.name not in escrows, "P1", "a renewal added an omitted escrow")
+            assert (status.state, status.escrow) == ("ready", ESCROW)
+        (ended,) = preview.ended.contracts
+        assert "distrusted or revoked each escrow" in ended.message
+
+
 _DEPENDENCIES = "consent.approval.dependencies"
 MUTATIONS = {
+    **group_mutations(
+        reinstate_omitted_escrow,
+        omitted_escrow_added=[
+            Edit("protocol.approving:list_barred_escrows", "item.generation > 0", "False")
+        ],
+    ),
     **group_mutations(
         revoke_dependency,
         parent_is_no_dependency=[

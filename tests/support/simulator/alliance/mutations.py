@@ -135,7 +135,13 @@ MUTATIONS = {
                 'Submit a new contract."; raise RefusedError(reason, member, message)',
             )
         ],
-        dropped_escrow_added_again=[Edit(_RENEW, "escrow in approval.escrows or", "True or")],
+        dropped_escrow_added_again=[
+            Edit(
+                "protocol.approving:list_barred_escrows",
+                'Scope("escrow", escrow) in earlier_scopes or',
+                "",
+            )
+        ],
         conditions_do_not_accumulate=[
             Edit(_RENEW, "approval.conditions.merge(proposal.conditions)", "proposal.conditions")
         ],
