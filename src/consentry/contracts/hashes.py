@@ -1,13 +1,20 @@
 """The hashes by which a policy names a query or a function."""
 
 import re
+from collections.abc import Sequence
+from functools import lru_cache
+from itertools import chain, combinations, islice
 
 from consentry.ir.plan import PlanRequest
+from consentry.ir.tokens import format_column_name
 from consentry.model.encoding import compute_digest
 from consentry.wire.contract import Contract
 
 _HASH_FORMAT_VERSION = 1
 _TEXT_PREFIX_LENGTH = 32
+_TEMPLATE_HASH = re.compile(r"[0-9a-f]{64}")
+_CANDIDATE_COUNT_MAX = 512  # All subsets of 9 columns
+_CACHE_SIZE = 64
 
 
 def get_function_hash(contract: Contract) -> str | None:
@@ -34,9 +41,35 @@ def has_same_text(template_hash: str, other_hash: str) -> bool:
     return template_hash[:_TEXT_PREFIX_LENGTH] == other_hash[:_TEXT_PREFIX_LENGTH]
 
 
-def replace_same_text_hashes(expression: str, template_hash: str) -> str:
-    """Substitute `template_hash` for each hash in `expression` that differs only in its columns."""
-    return re.sub(f"{template_hash[:_TEXT_PREFIX_LENGTH]}[0-9a-f]{{32}}", template_hash, expression)
+def find_same_text_hashes(text: str, contract: Contract) -> list[str]:
+    """Return the hashes in `text` that differ from the contract's at most in columns and tokens."""
+    hashes = _TEMPLATE_HASH.findall(text)
+    prefixes = _list_text_prefixes(contract) if hashes else ()
+    return [item for item in hashes if item[:_TEXT_PREFIX_LENGTH] in prefixes]
+
+
+def _list_text_prefixes(contract: Contract) -> frozenset[str]:
+    names = {(item.table, item.column) for item in contract.flows.column_usage}
+    names.update((f.table, name) for f in contract.flows.fragments for name in f.source_columns)
+    columns = frozenset(format_column_name(*name) for name in names)
+    tokenized_columns = frozenset(contract.computation.tokenized_columns)
+    return _compute_text_prefixes(_list_text_terms(contract), tokenized_columns, columns)
+
+
+@lru_cache(_CACHE_SIZE)
+def _compute_text_prefixes(
+    terms: tuple[object, ...], tokenized_columns: frozenset[str], columns: frozenset[str]
+) -> frozenset[str]:
+    """A hash does not show its tokenized columns, so this tries the sets nearest to the current."""
+    candidates = {frozenset[str]()}
+    for names in (sorted(tokenized_columns), sorted(columns | tokenized_columns)):
+        changes = chain.from_iterable(combinations(names, n) for n in range(len(names) + 1))
+        candidates.update(
+            map(tokenized_columns.symmetric_difference, islice(changes, _CANDIDATE_COUNT_MAX))
+        )
+    return frozenset(
+        _compute_text_digest(terms, sorted(item))[:_TEXT_PREFIX_LENGTH] for item in candidates
+    )
 
 
 def compute_text_hash(contract: Contract) -> str:
@@ -45,21 +78,25 @@ def compute_text_hash(contract: Contract) -> str:
     Parameter values, owners and whitespace around a statement do not affect it. Up to 0.4.0, this
     was the template hash. In a policy, it now counts as a hash of other columns.
     """
+    return _compute_text_digest(_list_text_terms(contract), contract.computation.tokenized_columns)
+
+
+def _list_text_terms(contract: Contract) -> tuple[object, ...]:
     computation = contract.computation
-    key_names = [name.lower() for name in computation.shared_join_keys]
-    return compute_digest(
-        (
-            "template",
-            _HASH_FORMAT_VERSION,
-            sorted((name, statement.strip(" \t\r\n")) for name, statement in computation.queries),
-            get_function_hash(contract),
-            sorted(computation.saved_steps),
-            *key_names,
-            *([contract.deliver] if contract.deliver else []),
-            # Tokens can replace partial aggregates by rows.
-            *([computation.tokenized_columns] if computation.tokenized_columns else []),
-        )
+    return (
+        "template",
+        _HASH_FORMAT_VERSION,
+        tuple(sorted((name, sql.strip(" \t\r\n")) for name, sql in computation.queries)),
+        get_function_hash(contract),
+        tuple(sorted(computation.saved_steps)),
+        *(name.lower() for name in computation.shared_join_keys),
+        *([contract.deliver] if contract.deliver else []),
     )
+
+
+def _compute_text_digest(terms: tuple[object, ...], tokenized_columns: Sequence[str]) -> str:
+    """Tokens can replace partial aggregates by rows, so a template must not ignore them."""
+    return compute_digest((*terms, tokenized_columns) if tokenized_columns else terms)
 
 
 def _list_columns(computation: PlanRequest) -> list[tuple[str, str, str, str]]:

@@ -87,7 +87,7 @@ class Services:
         self.resources = resources
         contracts = Contracts(resources)
         self.policies = Policies(resources)
-        decisions = Decisions(resources, self.policies)
+        decisions = Decisions(resources, contracts, self.policies)
         renewals = Renewals(resources, contracts, self.policies, decisions)
         open_permits = OpenPermitIndex(ledger)
         quotas = Quotas(resources, self.policies, open_permits)

@@ -15,6 +15,8 @@ def is_within_limits(
     computation: PlanRequest, name: str, value: Any, limits: ParameterLimits
 ) -> bool:
     """Return whether `limits` allow `value` in each way in which the SQL uses `$name`."""
+    if None in (value if isinstance(value, list) else [value]) and limits != ParameterLimits():
+        return False  # The SQL may take NULL for any value
     return limits.allows_value(
         value,
         is_used_as_list=is_used_as_list(computation, name.lower()),

@@ -1,16 +1,18 @@
 """Evaluates a contract under a member's policy. The result depends on nothing else."""
 
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from contextlib import suppress
+from functools import partial
+from itertools import chain
 from typing import Any
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from consentry.contracts.hashes import (
+    find_same_text_hashes,
     get_function_hash,
     has_same_text,
-    replace_same_text_hashes,
 )
 from consentry.contracts.parameters import get_python_value
 from consentry.ir.plan import FormRequest
@@ -24,7 +26,13 @@ from consentry.policy.guards import (
     find_token_violations,
     find_unmeasured_size,
 )
-from consentry.policy.parameter_readings import is_boolean, iter_possible_readings, iter_readings
+from consentry.policy.parameter_readings import (
+    is_boolean,
+    iter_number_readings,
+    iter_possible_readings,
+    iter_readings,
+    reads_parameters,
+)
 from consentry.policy.variables import RULE_DIALECT, VARIABLES, get_column_uses, respell_parameters
 from consentry.wire.contract import Conditions, Contract, GroupSizeWaiver
 from consentry.wire.views import DecisionAction
@@ -38,6 +46,8 @@ GROUP_GUARD_VERSION = 3  # From this version on, its plan measures each table th
 _PARAMETERS = "contract.parameters"
 _TEMPLATE_HASH = "contract.template_hash"
 _UNCHECKED_FORM = "its form has not been checked"
+_NEEDS_REVIEW = "so an officer must review the contract"
+_UNREVIEWED = "and no officer has seen this run"
 _ACTION_PHRASES = {
     "approve": "approves the contract",
     "review": "requires review by an officer",
@@ -143,16 +153,22 @@ def evaluate_contract(
 
 
 def evaluate_review(
-    contract: Contract, member: str, policy: Policy, violation: str | None = _UNCHECKED_FORM
+    contract: Contract,
+    member: str,
+    policy: Policy,
+    violation: str | None = _UNCHECKED_FORM,
+    *,
+    unreviewed_names: Collection[str] = (),
 ) -> Evaluation:
     """Apply what binds an officer: the limits, and the first matching rule or template.
 
     A `reject` rule rejects the contract. Any other entry adds its conditions. The caller must
     check that the officers have given the `group_size_waiver`. See `evaluate_contract` for
-    `violation`.
+    `violation`. No officer has seen the values of the parameters `unreviewed_names`, so an entry
+    that reads one and fails or is ambiguous rejects the contract too.
     """
     limits = evaluate_limits(contract, member, policy)
-    evaluation = _match_entries(contract, member, policy.entries, limits)
+    evaluation = _match_entries(contract, member, policy.entries, limits, unreviewed_names)
     if evaluation.action == "reject":
         return evaluation
     evaluation = replace(limits, conditions=evaluation.conditions)
@@ -212,23 +228,19 @@ def find_unevaluated_condition(contract: Contract, member: str, added: Condition
 
 
 def _match_entries(
-    contract: Contract, member: str, entries: Sequence[Rule | Template], limits: Evaluation
+    contract: Contract,
+    member: str,
+    entries: Sequence[Rule | Template],
+    limits: Evaluation,
+    unreviewed_names: Collection[str] = (),
 ) -> Evaluation:
     if limits.action == "reject":
         return limits
     matcher = _Matcher(contract, member)
     ambiguity = None
     for entry in entries:
-        try:
-            if not matcher.matches_entry(entry):
-                continue
-        except EvaluationError as error:
-            # Skipping the entry could let a later one approve what this one would reject.
-            message = (
-                f"rule {entry.name!r} of {member} failed, so an officer must review the "
-                f"contract: {str(error)[:200]}"
-            )
-            return replace(limits, action="review", message=message)
+        if not matcher.matches_entry(entry):
+            continue
         evaluation = _apply_entry(entry, contract, member, limits)
         if evaluation.action != "reject" and (
             violation := _find_size_violation(contract, member, entry.conditions)
@@ -236,24 +248,40 @@ def _match_entries(
             return Evaluation("reject", violation, reason=RefusalReason.POLICY_VIOLATION)
         if evaluation.action == "reject" and not matcher.is_unknown:
             return evaluation
-        if not matcher.ambiguous_names and ambiguity is None:
+        if not matcher.is_undecided and ambiguity is None:
             return evaluation
         limits = replace(limits, conditions=limits.conditions.merge(evaluation.conditions))
-        if not matcher.ambiguous_names:
+        if not matcher.is_undecided:
             break
-        # Under the other reading a later entry decides, so that one binds an officer too.
-        ambiguity = (
-            f"whether rule {entry.name!r} of {member} matches depends on how the SQL converts "
-            f"{', '.join(matcher.ambiguous_names)}, so an officer must review the contract; pass "
-            "a date, timestamp, number or text in the form that the rule has"
-        )
-        if matcher.ambiguous_names == [_TEMPLATE_HASH]:
-            ambiguity = (
-                f"rule {entry.name!r} of {member} has a template hash of this SQL with other "
-                "columns, so an officer must review the contract; add the new hash to that rule"
-            )
+        if reads_parameters(entry.when or "", unreviewed_names):
+            message = _describe_undecided(entry, member, matcher, _UNREVIEWED)
+            return Evaluation("reject", message, reason=RefusalReason.POLICY_VIOLATION)
+        # If the entry does not match, a later one decides, so that one binds an officer too.
+        ambiguity = ambiguity or _describe_undecided(entry, member, matcher, _NEEDS_REVIEW)
+    else:
+        limits = replace(limits, conditions=limits.conditions.merge(matcher.outdated_conditions))
+        if violation := _find_size_violation(contract, member, matcher.outdated_conditions):
+            return Evaluation("reject", violation, reason=RefusalReason.POLICY_VIOLATION)
     message = ambiguity or f"no rule of {member} matches, so an officer must review the contract"
     return replace(limits, action="review", message="; ".join([message, *matcher.notes]))
+
+
+def _describe_undecided(
+    entry: Rule | Template, member: str, matcher: "_Matcher", consequence: str
+) -> str:
+    rule = f"rule {entry.name!r} of {member}"
+    if matcher.error is not None:
+        return f"{rule} failed, {consequence}: {matcher.error[:200]}"
+    if matcher.ambiguous_names == [_TEMPLATE_HASH]:
+        return (
+            f"{rule} has a template hash of this SQL with other columns or tokens, {consequence}; "
+            "add the new hash to that rule"
+        )
+    return (
+        f"whether {rule} matches depends on how the SQL converts "
+        f"{', '.join(matcher.ambiguous_names)}, {consequence}; pass a date, timestamp, number or "
+        "text in the form that the rule has"
+    )
 
 
 def _find_size_violation(contract: Contract, member: str, conditions: Conditions) -> str | None:
@@ -275,10 +303,13 @@ def _apply_entry(
         message += f": {entry.message}"
     if action == "reject":
         return Evaluation(action, message, entry.name, RefusalReason.REJECTED)
-    conditions = limits.conditions.merge(entry.conditions)
-    if not contract.get_fragments(member):  # They are conditions on the member's own rows
-        conditions = replace(conditions, pre=())
+    conditions = limits.conditions.merge(_select_conditions(entry, contract, member))
     return Evaluation(action, message, entry.name, None, conditions, limits.escrows)
+
+
+def _select_conditions(entry: Rule | Template, contract: Contract, member: str) -> Conditions:
+    """Preconditions count the member's own rows, so they apply only if the contract reads some."""
+    return entry.conditions if contract.get_fragments(member) else replace(entry.conditions, pre=())
 
 
 class _Matcher:
@@ -291,13 +322,26 @@ class _Matcher:
         self._function_hash = get_function_hash(contract)
         self.notes: list[str] = []  # Why entries that nearly matched did not
         self.ambiguous_names: list[str] = []  # The latest entry matches only some readings of these
-        self.is_unknown = False  # It may match none, since it fails on the other reading
+        self.is_unknown = False  # It may match none, since it fails on some reading
+        self.error: str | None = None  # Why it failed on the values as written
+        # Of the templates that would match if they had the current hash of their SQL
+        self.outdated_conditions = Conditions()
+
+    @property
+    def is_undecided(self) -> bool:
+        return self.error is not None or bool(self.ambiguous_names)
 
     def matches_entry(self, entry: Rule | Template) -> bool:
-        self.ambiguous_names, self.is_unknown = [], False
-        if isinstance(entry, Rule):
-            return self._matches_rule(entry)
-        return self._matches_template(entry)
+        """Return whether `entry` may match. `is_undecided` then says whether it also may not."""
+        self.ambiguous_names, self.is_unknown, self.error = [], False, None
+        try:
+            if isinstance(entry, Rule):
+                return self._matches_rule(entry)
+            return self._matches_template(entry)
+        except EvaluationError as error:
+            # Skipping the entry could let a later one approve what this one would reject.
+            self.error, self.is_unknown = str(error), True
+            return True
 
     def _matches_rule(self, rule: Rule) -> bool:
         if rule.function_hashes and self._function_hash not in rule.function_hashes:
@@ -323,15 +367,26 @@ class _Matcher:
 
     def _matches_template(self, template: Template) -> bool:
         current_hash = self._get_variable(_TEMPLATE_HASH)
-        if not has_same_text(template.hash, current_hash):
-            return False
-        if template.hash != current_hash:
+        if template.hash == current_hash:
+            return self._meets_template(template)
+        has_conditions = template.conditions != Conditions()
+        if has_same_text(template.hash, current_hash) or (
+            has_conditions and find_same_text_hashes(template.hash, self._contract)
+        ):
             self.notes.append(
                 f"template {template.name!r} has this SQL, but another hash: a table has gained "
-                "or lost a column, the types or order of its columns have changed, or the hash is "
-                "from release 0.4.0 or earlier"
+                "or lost a column, the types, order or tokenization of its columns have changed, "
+                "or the hash is from release 0.4.0 or earlier"
             )
-            return False
+            is_binding = has_conditions
+            with suppress(EvaluationError):
+                is_binding = has_conditions and self._meets_template(template)
+            if is_binding:
+                conditions = _select_conditions(template, self._contract, self._member)
+                self.outdated_conditions = self.outdated_conditions.merge(conditions)
+        return False
+
+    def _meets_template(self, template: Template) -> bool:
         parameters = {parameter.name.lower(): parameter for parameter in self._contract.parameters}
         for name, limits in template.parameters.items():
             if name not in parameters or not is_within_limits(
@@ -344,29 +399,45 @@ class _Matcher:
     def _evaluate_when(self, entry: Rule | Template) -> bool:
         if (expression := entry.when) is None:
             return True
-        if "template_hash" not in expression:
-            return self._evaluate_expression(expression)
-        current_hash = self._get_variable(_TEMPLATE_HASH)
-        is_match = self._evaluate_expression(expression)
         action = entry.action if isinstance(entry, Rule) else "approve"
+        try:
+            is_match = self._evaluate_expression(expression)
+        except EvaluationError:
+            if action == "reject" and self._matches_converted(expression):
+                return True
+            raise
+        if "template_hash" not in expression:
+            return is_match
+        current_hash = self._get_variable(_TEMPLATE_HASH)
         if current_hash in expression or (is_match and action == "reject"):
             return is_match
         if not is_match and action == "approve" and entry.conditions == Conditions():
             return False
-        # A schema change must not lift the restriction of an entry with an outdated hash.
-        updated = replace_same_text_hashes(expression, current_hash)
+        # A change of columns or tokens must not lift the restriction of an outdated hash.
+        updated = expression
+        for outdated_hash in find_same_text_hashes(expression, self._contract):
+            updated = updated.replace(outdated_hash, current_hash)
         if updated == expression or self._evaluate_expression(updated) == is_match:
             return is_match
         self.ambiguous_names = [_TEMPLATE_HASH]
         return True
 
-    def _evaluate_expression(self, expression: str) -> bool:
-        def evaluate_with(parameters: dict[str, Any]) -> bool:
-            return RULE_DIALECT.evaluate_expression(
-                expression,
-                lambda name: parameters if name == _PARAMETERS else self._get_variable(name),
-            )
+    def _evaluate_reading(self, expression: str, parameters: dict[str, Any]) -> bool:
+        return RULE_DIALECT.evaluate_expression(
+            expression, lambda name: parameters if name == _PARAMETERS else self._get_variable(name)
+        )
 
+    def _matches_converted(self, expression: str) -> bool:
+        """Return whether `expression`, which fails on the written values, holds for a reading."""
+        written = respell_parameters(self._get_variable(_PARAMETERS), expression)
+        for reading in chain(iter_readings(written, expression), iter_number_readings(written)):
+            with suppress(EvaluationError):
+                if self._evaluate_reading(expression, reading):
+                    return True
+        return False
+
+    def _evaluate_expression(self, expression: str) -> bool:
+        evaluate_with = partial(self._evaluate_reading, expression)
         if "parameters" not in expression:
             return evaluate_with({})
         written = respell_parameters(self._get_variable(_PARAMETERS), expression)

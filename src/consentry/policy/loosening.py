@@ -101,7 +101,8 @@ def _compare_entries(
 ) -> Iterator[str]:
     """The first match wins, so a changed entry also changes what the later ones decide.
 
-    With `has_limits`, an approving entry can send a contract to review, under its conditions.
+    With `has_limits`, an approving entry can send a contract to review, under its conditions. So
+    it can if it or an earlier entry fails.
     """
     old_by_name = {entry.name: entry for entry in old}
     kept = {e.name: e for e in new if e.name in old_by_name and _is_same(old_by_name[e.name], e)}
@@ -116,7 +117,8 @@ def _compare_entries(
         elif successor is not None and _allows_more(entry, successor):
             yield f"{_name_entry(entry)} allows more"
         elif successor is None or _matches_less(entry, successor):
-            if has_limits and entry.conditions != Conditions():
+            can_bind_officers = has_limits or any(map(_can_fail, old[: index + 1]))
+            if can_bind_officers and entry.conditions != Conditions():
                 yield f"the conditions of {_name_entry(entry)} bind officers for fewer contracts"
             yield from (
                 f"{_name_entry(other)} may approve what {_name_entry(entry)} has restricted"
@@ -137,7 +139,7 @@ def _compare_entries(
         elif action == "approve":
             yield f"{_name_entry(entry)} is new, or its condition changes"
             continue
-        elif _can_fail(entry):  # That means review, without any entry's conditions
+        elif _can_fail(entry):  # On a node of release 0.6.0, that hides every later entry
             conditions = Conditions()
         elif action == "reject":
             continue
@@ -161,8 +163,8 @@ def _allows_more(old: Entry, new: Entry) -> bool:
         return True
     if _get_action(new) != "reject" and not _implies(new.conditions, old.conditions):
         return True
-    # A `reject` rule that fails on a parameter's other reading means review, without conditions.
-    if _get_action(old) != _get_action(new) == "reject" and "parameters" in (new.when or ""):
+    # A `reject` rule that fails means review, without its conditions.
+    if _get_action(old) != _get_action(new) == "reject" and _can_fail(new):
         return old.conditions != Conditions()
     if isinstance(old, Template) and isinstance(new, Template):
         if _adds_waiver(old, new) or new.allow_standing > old.allow_standing:

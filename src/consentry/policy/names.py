@@ -5,36 +5,17 @@ A limit on a misspelled name would protect nothing.
 
 import re
 from collections.abc import Collection, Iterator, Mapping
-from typing import Literal
+from typing import Literal, cast, get_args
 
 from consentry.model.conversion import suggest_name
 from consentry.model.errors import InvalidPolicyError
 from consentry.policy.document import WILDCARD, Policy
-from consentry.policy.expressions import STRING_LITERAL_PATTERN, list_string_literals
+from consentry.policy.literals import check_literals, iter_literals, list_column_suffixes
 
 NameKind = Literal["member", "table", "column"]
 
+_NAME_KINDS = get_args(NameKind)
 _LISTED_NAME_COUNT_MAX = 20
-_VARIABLE_KINDS: dict[str, NameKind] = {
-    **dict.fromkeys(("requester", "owners", "approvers", "recipients", "escrows"), "member"),
-    **dict.fromkeys(("reuse_recipients", "join_key_receivers"), "member"),
-    "tables": "table",
-    **dict.fromkeys(("columns", "column_uses", "join_keys"), "column"),
-}
-_VARIABLE = rf"contract\.(?P<variable>{'|'.join(_VARIABLE_KINDS)})\b"
-_LITERALS = rf"(?P<literals>{STRING_LITERAL_PATTERN}|\[[^\[\]]*\])"
-_OPERATOR = r"\s*(?:==|!=|\bin\b)\s*"
-# The ways in which an expression compares a variable with literal names
-_COMPARISONS = [
-    re.compile(pattern)
-    for pattern in (
-        rf"{_LITERALS}{_OPERATOR}{_VARIABLE}(?![\[.])",
-        _VARIABLE + _OPERATOR + _LITERALS,
-        rf"{_VARIABLE}\[\s*{_LITERALS}",
-        rf"{_VARIABLE}\.\w+\(\s*(?P<item>\w+)\s*,[\s!(]*(?P=item){_OPERATOR}{_LITERALS}",
-        rf"{_LITERALS}\.\w+\(\s*(?P<item>\w+)\s*,[\s!(]*(?P=item){_OPERATOR}{_VARIABLE}",
-    )
-]
 _PRECONDITION_TABLE = re.compile(r"input\.tables\.(\w+)")
 
 
@@ -46,7 +27,12 @@ def list_names(policy: Policy) -> dict[str, NameKind]:
 def check_names(
     policy: Policy, columns_by_table: Mapping[str, Collection[str]], members: Collection[str]
 ) -> None:
-    """Raise `InvalidPolicyError` if a name does not exist and is not in `intended_names`."""
+    """Raise `InvalidPolicyError` if a name does not exist and is not in `intended_names`.
+
+    It also does for a literal that can never match.
+    """
+    for entry in policy.entries:
+        check_literals(entry.name, entry.when or "", columns_by_table, members)
     known_names: dict[NameKind, Collection[str]] = {
         "member": members,
         "table": columns_by_table,
@@ -95,9 +81,11 @@ def _iter_names(policy: Policy) -> Iterator[tuple[str, NameKind]]:
         yield from ((escrow, "member") for escrow in retained.escrows)
         yield from ((f"{retained.table}.{c}", "column") for c in retained.columns if c != WILDCARD)
     for entry in policy.entries:
-        for match in (item for p in _COMPARISONS for item in p.finditer(entry.when or "")):
-            for name in list_string_literals(match["literals"]):
-                yield name, _VARIABLE_KINDS[match["variable"]]
+        for name, kind in iter_literals(entry.when or ""):
+            if kind in _NAME_KINDS:
+                yield name, cast("NameKind", kind)
+        for name in list_column_suffixes(entry.when or ""):
+            yield f"{WILDCARD}.{name}", "column"
         for expression in entry.conditions.pre:
             for table in _PRECONDITION_TABLE.findall(expression):
                 yield table, "table"

@@ -5,7 +5,7 @@ A rule approves only if it matches each of them, and rejects if it matches any.
 
 import re
 import uuid
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from contextlib import suppress
 from decimal import ROUND_HALF_EVEN, ROUND_HALF_UP, Context, Decimal, InvalidOperation
 from itertools import islice, product
@@ -28,6 +28,8 @@ _ROUNDING_CONTEXT = Context(prec=39)
 _TIME_TEXT = re.compile(r"\d{1,2}(:\d{1,2}){1,2}(?!\d)", re.ASCII)
 _NUMBER_LITERAL = re.compile(r"(?<![\w.])-?\d+(?:\.\d+)?(?:[eE][-+]?\d+)?")
 _TOKEN = re.compile(rf"{STRING_LITERAL_PATTERN}|&&|\|\||\w+(?:\s*\()?|.", re.DOTALL)
+# The group is empty unless one field is selected, as in `parameters.exists(name, ...)`.
+_PARAMETER_FIELD = re.compile(r"\bparameters\b(?:\s*\.\s*(\w++)(?!\s*\())?")
 _SIZE_TEST = re.compile(r"\bsize\s*\([\w.\s]*\)\s*[<>=!]=?\s*\d+(?![\w.])")
 # A whole term that gives an optional parameter a default. Its groups are the two branches.
 _BRANCH = r"((?:[^()?:]|\((?:[^()]|\([^()]*\))*\))*)"
@@ -77,9 +79,32 @@ def iter_possible_readings(
         yield dict(zip(values, reading, strict=True))
 
 
+def iter_number_readings(parameters: dict[str, Any]) -> Iterator[dict[str, Any]]:
+    """Yield `parameters` with each numeric text or Boolean as a number, then with all of them."""
+    numbers = {name: _convert_to_number(value) for name, value in parameters.items()}
+    yield from (parameters | {name: number} for name, number in numbers.items())
+    yield numbers
+
+
+def reads_parameters(expression: str, names: Collection[str]) -> bool:
+    """Return whether `expression` may read one of the parameters `names`, given in lower case."""
+    fields = _PARAMETER_FIELD.findall(expression)
+    return bool(names) and any(not field or field.lower() in names for field in fields)
+
+
 def is_boolean(value: Any) -> bool:
     """Return whether `value` is a Boolean or a list of them."""
     return any(map(is_boolean, value)) if isinstance(value, list) else isinstance(value, bool)
+
+
+def _convert_to_number(value: Any) -> Any:
+    if isinstance(value, list):
+        return list(map(_convert_to_number, value))
+    if isinstance(value, bool):
+        return int(value)
+    if not isinstance(value, str) or (number := _parse_number(value.strip())) is None:
+        return value
+    return int(number) if number.copy_abs() < 2**63 and number == int(number) else float(number)
 
 
 def _round_value(value: Any, scale: int, mode: str) -> Any:

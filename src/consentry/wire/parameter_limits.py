@@ -39,7 +39,7 @@ class ParameterLimits(Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
         changes_items = (is_used_as_list and isinstance(value, str)) or (
             isinstance(value, list) and (is_converted_to_text or not (value or is_only_searched))
         )
-        if changes_items and (self.values, self.min, self.max) != (None, None, None):
+        if changes_items and self != ParameterLimits():
             return False
         return all(map(self._allows_item, items))
 

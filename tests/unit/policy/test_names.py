@@ -29,7 +29,7 @@ def check_document(document):
         (create_rules("contract.requester in ['bank_01', 'Bank_02']"), "Bank_02"),
         (create_rules('contract.owners.exists(o, o == "bank_1")'), "bank_1"),
         (create_rules('["bank_1"].exists(m, m in contract.escrows)'), "bank_1"),
-        (create_rules('"Accounts" in contract.tables'), "Accounts"),
+        (create_rules('"acounts" in contract.tables'), "acounts"),
         (create_rules('"accounts.name" in contract.columns'), "accounts.name"),
         (create_rules('"output" in contract.column_uses["acounts.balance"]'), "acounts.balance"),
         (create_rules("true", conditions={"pre": ["input.tables.pay.row_count > 9"]}), "pay"),

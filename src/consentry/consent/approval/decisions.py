@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -9,7 +10,7 @@ from consentry.consent.approval.endorsements import get_endorsement_prefix, list
 from consentry.consent.approval.index_records import create_index_records
 from consentry.consent.approval.policies import Policies
 from consentry.consent.approval.schemas import find_rebound_column
-from consentry.consent.contracts import SignedContract
+from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.resources.data import TableResources
 from consentry.consent.scopes import (
     get_generation,
@@ -80,8 +81,9 @@ class Assessment:
 
 
 class Decisions:
-    def __init__(self, resources: TableResources, policies: Policies) -> None:
+    def __init__(self, resources: TableResources, contracts: Contracts, policies: Policies) -> None:
         self._resources = resources
+        self._contracts = contracts
         self._policies = policies
 
     async def assess_contract(
@@ -204,7 +206,12 @@ class Decisions:
 
     async def evaluate_for_officer(self, contract: Contract, policy: Policy) -> Evaluation:
         """Like `evaluate_review`, with the planner's proof of form if a limit needs one."""
-        return await self._evaluate_with_form(evaluate_review, contract, policy)
+        names: set[str] = set()
+        if contract.parent and any("parameters" in (entry.when or "") for entry in policy.entries):
+            reviewed = (await self._contracts.get_parent(contract)).contract.parameters
+            names = {item.name.lower() for item in contract.parameters if item not in reviewed}
+        evaluate = partial(evaluate_review, unreviewed_names=names)
+        return await self._evaluate_with_form(evaluate, contract, policy)
 
     async def evaluate_rules(self, contract: Contract, policy: Policy) -> Evaluation:
         """Like `evaluate_contract`, with the planner's proof of form if a limit needs one."""
