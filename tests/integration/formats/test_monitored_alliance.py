@@ -1,7 +1,6 @@
 """Starts the alliance that release 0.6.0 wrote, with its clocks at an hour after that."""
 
 import json
-from decimal import Decimal
 from pathlib import Path
 
 import pytest
@@ -32,8 +31,8 @@ EXPECTED_RESULTS = {
     **dict.fromkeys(["Rule", "Template", "Officer", "Saved step", "Retained"], ROWS),
     **dict.fromkeys(["Standing", "Frame", "Attached run"], ROWS),
     **dict.fromkeys(["Rule under a group limit", "Officer under a group limit"], GROUP_ROWS),
-    "Officer's group size": [{"total": Decimal("6.60")}],
 }
+UNMEASURED_TITLE = "Officer's group size"  # Its plan has no guard, so its approval ends
 
 
 @pytest.fixture(scope="module")
@@ -56,6 +55,12 @@ def recorded_listings(alliance):
         if run["state"] == "pending_approval":  # Its progress is only in memory.
             for name in ("timings", "events", "waiting_for", "wait_reasons"):
                 del run[name]
+        if run["title"] == UNMEASURED_TITLE:
+            del run["fetch_refusal"]
+    for contract in listings[BANK]["contracts"]:
+        if contract["title"] == UNMEASURED_TITLE:
+            contract["state"] = "suspended"
+            del contract["message"]
     return listings
 
 
@@ -93,6 +98,14 @@ def test_result_is_delivered_and_approval_serves_a_new_run(alliance, get_run, ti
     assert run.fetch_result(60).to_pylist() == EXPECTED_RESULTS[title]
     new_run = alliance.connect(BANK).start_run(run.contract_id)
     assert new_run.fetch_result(60).to_pylist() == EXPECTED_RESULTS[title]
+
+
+def test_approval_with_an_unmeasured_group_size_ends(alliance, get_run):
+    run = get_run(UNMEASURED_TITLE)
+    with pytest.raises(consentry.RefusedError, match="planned without a group check"):
+        run.fetch_result(60)
+    with pytest.raises(consentry.RefusedError, match="planned without a group check"):
+        alliance.connect(BANK).start_run(run.contract_id).fetch_result(60)
 
 
 @pytest.mark.parametrize("title", ["Revoked", "Reinstated"])
