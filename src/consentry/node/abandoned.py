@@ -1,6 +1,7 @@
 """Keeps the files of a ledger replica that the node has replaced, and applies purges to them."""
 
 import asyncio
+import logging
 import shutil
 import tempfile
 import time
@@ -11,7 +12,8 @@ import msgspec
 
 from consentry.ledger.archive.reader import ArchiveFileError
 from consentry.ledger.interface import CATALOG_PREFIX, Ledger, Record
-from consentry.model.errors import UnavailableError
+from consentry.ledger.storage.database import redact_database
+from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.model.files import sync_paths, sync_tree, write_file
 from consentry.node.config import ABANDONED_DIRECTORY_NAME, BLOB_DIRECTORY_NAME, LEDGER_FILE_NAME
 from consentry.runtime.tasks import TaskSet
@@ -34,6 +36,8 @@ _TABLES_FILE_NAME = "tables.json"  # An `AbandonedTables`
 _PURGE_LIST_NAME = "purges.txt"  # Its earlier form, with only the `purge_ids`
 _PURGE_INTERVAL_SECONDS = 1.0
 _PARQUET_MAGIC = b"PAR1"
+
+_logger = logging.getLogger(__name__)
 
 
 class AbandonedTable(msgspec.Struct):
@@ -130,9 +134,17 @@ class AbandonedPartPurger:
     def start(self) -> None:
         if self._parent.exists():
             self._tasks.start_periodic(_PURGE_INTERVAL_SECONDS, self.apply_purges)
+            self._tasks.start(self._redact_ledgers())
 
     async def stop(self) -> None:
         await self._tasks.stop()
+
+    async def _redact_ledgers(self) -> None:
+        for path in sorted(self._parent.glob(f"*/{LEDGER_FILE_NAME}")):
+            try:
+                await asyncio.to_thread(redact_database, path)
+            except ConsentryError as error:
+                _logger.warning("%s may keep values of purged rows: %s", path, error)
 
     async def apply_purges(self) -> None:
         version = self._ledger.get_last_local(CATALOG_PREFIX)

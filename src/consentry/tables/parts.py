@@ -22,6 +22,7 @@ from consentry.model.part_files import PartFile
 from consentry.runtime.cache import LruCache
 from consentry.runtime.environment import Environment
 from consentry.tables.blobs import ReplicatedBlobStore
+from consentry.tables.bounds import decrypt_bounds, encrypt_bounds
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.records import (
     BLOB_GROUP,
@@ -36,7 +37,7 @@ from consentry.tables.records import (
     Upload,
     decode_value,
 )
-from consentry.wire.part_statistics import encode_statistics
+from consentry.wire.part_statistics import encode_statistics, remove_bounds
 from consentry.wire.storage import PartDescription
 from consentry.workers.interface import Engine
 
@@ -81,14 +82,21 @@ class PartStore:
         keys = [PART_PREFIX + part.blob.blob_id for part in parts]
         missing_keys = [key for key in keys if key not in self._statistics]
         # Statistics are optional, so a scan waits for no majority.
-        for record in filter(None, map(self._ledger.get_local, missing_keys)):
-            key, upload = record.key, decode_value(record, Upload)
-            data = encode_statistics(dict(zip(upload.columns, upload.statistics, strict=False)))
-            self._statistics.put(key, data, len(data) + _CACHE_ENTRY_BYTES)
+        if records := list(filter(None, map(self._ledger.get_local, missing_keys))):
+            await self._cache_statistics([decode_value(record, Upload) for record in records])
         return tuple(
             replace(file, row_count=part.row_count, encoded_statistics=data or b"")
             for file, part, data in zip(files, parts, map(self._statistics.get, keys), strict=True)
         )
+
+    async def _cache_statistics(self, uploads: Sequence[Upload]) -> None:
+        replica = self._blobs.replica
+        results = await replica.run_io(decrypt_bounds, replica.files.path, uploads)
+        for upload, statistics in zip(uploads, results, strict=True):
+            if statistics is not None:
+                data = encode_statistics(dict(zip(upload.columns, statistics, strict=False)))
+                key = PART_PREFIX + upload.part.blob.blob_id
+                self._statistics.put(key, data, len(data) + _CACHE_ENTRY_BYTES)
 
     async def receive(
         self, chunks: AsyncIterable[bytes], table: str | None, outcome: RequestOutcome
@@ -251,7 +259,7 @@ class PartStore:
     ) -> Upload:
         """`write_file` returns the checksum of its bytes from before it wrote them."""
         blob_id = self._environment.create_id()
-        path = str(self._blobs.get_path(blob_id))
+        path = self._blobs.get_path(blob_id)
         try:
             checksum = await write_file(blob_id)
             blob = await self._blobs.describe(blob_id)
@@ -260,13 +268,22 @@ class PartStore:
                     f"the disk of {self._environment.node} has changed a new part"
                 )
             description = await self._engine.run_task(
-                f"{_TASK_MODULE}:describe_part", (path,), PartDescription
+                f"{_TASK_MODULE}:describe_part", (str(path),), PartDescription
             )
             part, now = Part(blob, description.row_count), self._environment.get_time()
+            statistics = description.statistics
             upload = Upload(
-                part, description.columns, now, catalog_version, table, description.statistics
+                part,
+                description.columns,
+                now,
+                catalog_version,
+                table,
+                remove_bounds(statistics),
+                encrypted_statistics=await self._blobs.replica.run_io(
+                    encrypt_bounds, path, statistics
+                ),
+                **fields,
             )
-            upload = replace(upload, **fields)
             await self._commit_upload(upload, purge_error_type)
         except BaseException:
             await asyncio.shield(self._blobs.discard(blob_id))  # This needs no majority.

@@ -68,9 +68,10 @@ class Upload(StoredValue, frozen=True):
     uploaded_at: float
     catalog_version: int = 0  # Its rows were read or received under this version, or a later one
     table: str | None = None  # The only table that may load it. None allows any
-    statistics: tuple[ColumnStatistics, ...] = ()  # For each of `columns`. Empty up to 0.5.0
+    statistics: tuple[ColumnStatistics, ...] = ()  # By column, without bounds. Empty up to 0.5.0
     merge_inputs: tuple[tuple[str, int], ...] = ()  # Their blob ids and row counts, in order
     is_temporary: bool = False  # A copy of a retired part, which no snapshot names
+    encrypted_statistics: bytes = b""  # With the bounds. See `tables.bounds`
 
 
 class Retirement(StoredValue, frozen=True):

@@ -1,7 +1,7 @@
 """What a part's record says about its columns. The node process reads it without DuckDB."""
 
 import re
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from functools import lru_cache
 
 from msgspec import Struct
@@ -26,6 +26,10 @@ class ColumnStatistics(Struct, frozen=True, array_like=True, omit_defaults=True,
 
 def has_bounds(column: Column) -> bool:
     return _BOUNDED_TYPE.fullmatch(column.type) is not None
+
+
+def remove_bounds(statistics: Iterable[ColumnStatistics]) -> tuple[ColumnStatistics, ...]:
+    return tuple(ColumnStatistics(s.null_count, value_bytes=s.value_bytes) for s in statistics)
 
 
 def encode_statistics(statistics: Mapping[Column, ColumnStatistics]) -> bytes:

@@ -124,6 +124,10 @@ class SimulatedArchiveFiles:
         await asyncio.sleep(self._disk.get_sync_delay())
         self._disk.set_archive_file(digest, data)
 
+    async def delete_file(self, digest):
+        files = {key: data for key, data in self._disk.image.archive_files.items() if key != digest}
+        self._disk.image = self._disk.image._replace(archive_files=files)
+
     async def list_digests(self):
         return set(self._disk.image.archive_files)
 

@@ -22,6 +22,10 @@ GUARDED_ADDITIONS: dict[str, str] = {
     "NORMAL response ProposeAttempt.attached_conditions": "version 6 omits only that check",
     "NORMAL request PreviewApprovals": "the caller treats a node of version 6 as silent",
     "NORMAL response PreviewApprovals": "the caller treats a node of version 6 as silent",
+    "struct consentry.ledger.archive.format.Manifest.is_redacted": "only saves a second pass",
+    "struct consentry.tables.records.Upload.encrypted_statistics": "a scan computes unknown bounds",
+    "struct consentry.tables.records.NewPart": "version 6 leaves such a part to retention",
+    "struct consentry.tables.records.Contention": "version 6 ignores the value of a hint",
 }
 
 FIELDS = [("name", str), ("state", Literal["a", "b"], "a"), ("count", int, 0)]

@@ -25,6 +25,7 @@ from consentry.ledger.archive.format import (
     get_term_hash,
 )
 from consentry.ledger.archive.reader import ArchiveFileError
+from consentry.ledger.archive.redaction import ArchiveRedaction
 from consentry.ledger.archive.replication import SCRUB_INTERVAL_SECONDS, ArchiveReplication
 from consentry.ledger.archive.rule import (
     AGE_SECONDS_MIN,
@@ -40,6 +41,7 @@ from consentry.ledger.interface import (
     get_precedence,
 )
 from consentry.ledger.messages import ListTopic
+from consentry.ledger.redaction import redact_record
 from consentry.ledger.storage.index import Entry
 from consentry.ledger.storage.store import Store
 from consentry.model.encoding import decode
@@ -83,6 +85,8 @@ class Archiver:
         self._tasks = TaskSet()
         self._is_check_due = asyncio.Event()
         self._needs_pruning = False
+        self._redaction = ArchiveRedaction(store, replication, append)
+        self._may_have_replaced_files = True
         store.listeners.append(self._handle_record)
 
     async def prepare_replica(self) -> None:
@@ -115,6 +119,7 @@ class Archiver:
         if record.key.startswith(MANIFEST_PREFIX):
             manifest = decode(record.value, Manifest)
             self._needs_pruning |= not (manifest.last_catalog_key or manifest.replaced_keys)
+            self._may_have_replaced_files |= not is_new_key
             self._is_check_due.set()
         elif (
             record.topic == CATALOG_TOPIC
@@ -126,6 +131,10 @@ class Archiver:
         while True:
             self._is_check_due.clear()
             try:
+                await self._redact_files()
+            except ConsentryError as error:
+                _logger.warning("the redaction of the archive is postponed: %s", error)
+            try:
                 await self._check_topic(CONTRACT_TOPIC)
                 await self._check_topic(CATALOG_TOPIC)
             except ConsentryError as error:
@@ -133,6 +142,18 @@ class Archiver:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(CHECK_INTERVAL_SECONDS):
                     await self._is_check_due.wait()
+
+    async def _redact_files(self) -> None:
+        if self._may_have_replaced_files:
+            self._may_have_replaced_files = False
+            try:
+                await self._redaction.delete_replaced_files()
+            except ConsentryError:
+                self._may_have_replaced_files = True
+                raise
+        manifests = self._store.archive.manifests.values()
+        if self._environment.node.index == 0 and not all(item.is_redacted for item in manifests):
+            await self._replication.run_with_repair(self._redaction.replace_manifests)
 
     async def _check_topic(self, topic: str) -> None:
         """The oldest contract starts a pass over all rows, and the oldest catalog version one over
@@ -251,7 +272,7 @@ class Archiver:
             if entry.time >= cutoff_time or self._is_archived(entry):
                 continue
             if (record := get_record(entry.key)) and is_selected(record, get_record=get_record):
-                records[record.key] = record
+                records[record.key] = redact_record(record)
                 byte_count += len(record.value) + _RECORD_OVERHEAD_BYTES
             if byte_count >= FILE_BYTES:
                 yield list(records.values())
@@ -285,7 +306,15 @@ class Archiver:
         replaced_keys: tuple[str, ...] = (),
     ) -> None:
         index_digest = await self._replication.distribute_file(encode_index(index_items))
-        manifest = Manifest(index_digest, tuple(files), last_catalog_key, replaced_keys, full_terms)
+        manifests = self._store.archive.manifests
+        manifest = Manifest(
+            index_digest,
+            tuple(files),
+            last_catalog_key,
+            replaced_keys,
+            full_terms,
+            is_redacted=all(manifests[key].is_redacted for key in replaced_keys),
+        )
         await self._append([manifest.create_record(self._environment.get_time())])
         _logger.info("archived a segment", extra={"file_count": len(files)})
 

@@ -1,4 +1,4 @@
-"""The archive files on one node's disk. Each is named by its SHA-256, and is never deleted."""
+"""The archive files on one node's disk. Each is named by its SHA-256."""
 
 import asyncio
 import os
@@ -18,6 +18,8 @@ class ArchiveFiles(Protocol):
 
     async def write_file(self, digest: str, data: bytes) -> None:
         """Replace the file atomically and durably."""
+
+    async def delete_file(self, digest: str) -> None: ...
 
     async def list_digests(self) -> set[str]: ...
 
@@ -41,6 +43,9 @@ class ArchiveDirectory:
             sync_paths([self._directory, self._directory.parent])
 
         await asyncio.to_thread(write)
+
+    async def delete_file(self, digest: str) -> None:
+        await asyncio.to_thread((self._directory / digest).unlink, missing_ok=True)
 
     async def list_digests(self) -> set[str]:
         if not self._directory.exists():

@@ -49,6 +49,7 @@ class Manifest(Struct, frozen=True, omit_defaults=True):
     last_catalog_key: str = ""  # Every table read needs it, so finding it must load no file.
     replaced_keys: tuple[str, ...] = ()  # Of the manifests whose files this one lists together
     full_terms: dict[str, int] = {}  # The first file that each does not name, to rebuild the index
+    is_redacted: bool = False  # No record of its files has plaintext bounds
 
     def list_digests(self) -> list[str]:
         return [*(file.digest for file in self.files), self.index_digest]
@@ -65,6 +66,10 @@ def compute_file_digest(data: bytes) -> str:
 
 def encode_data_file(records: Sequence[Record]) -> bytes:
     return _HEADER + zstandard.compress(msgspec.msgpack.encode(records))
+
+
+def is_data_file(data: bytes) -> bool:
+    return data.startswith(_HEADER + zstandard.FRAME_HEADER)
 
 
 def decode_data_file(data: bytes) -> list[Record]:

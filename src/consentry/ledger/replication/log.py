@@ -171,10 +171,16 @@ class LogClient:
         page = await self._transport.call(self.node, request, CALL_TIMEOUT_SECONDS)
         self._verify_history(history_key)
         history.join_peer(self.node, page, is_recovering=boot is not None)
-        fetch_records = partial(self._fetch_missing_records, page, history.key)
+        history_key = history.key
+        fetch_records = partial(self._fetch_missing_records, page, history_key)
         # During a long catch-up all peers list the same records, which one of them should send.
         async with nullcontext() if page.is_last else self._catch_up_lock:
-            await self._archive.run_with_repair(fetch_records)
+            try:
+                await self._archive.run_with_repair(fetch_records)
+            except UnavailableError:
+                if self._store.archive.unreadable_digests:
+                    await self._fetch_replaced_manifests(page, history_key)
+                raise
         if page.cursor != self._cursor:
             self._store_cursor(page.cursor)
         return page
@@ -182,6 +188,19 @@ class LogClient:
     def _verify_history(self, history_key: str) -> None:
         if self._history.key != history_key:
             raise _HistoryChangedError
+
+    async def _fetch_replaced_manifests(self, page: LogPage, history_key: str) -> None:
+        """A redaction deletes files, and its manifests may be later in the log than `page`."""
+        archive = self._store.archive
+        for key, manifest in list(archive.manifests.items()):
+            if not (
+                manifest.is_redacted
+                or archive.unreadable_digests.isdisjoint(manifest.list_digests())
+            ):
+                fetch = LedgerFetch(page.cursor.boot_id, [key])
+                records = await self._transport.call(self.node, fetch, CALL_TIMEOUT_SECONDS)
+                self._verify_history(history_key)
+                self._store.store_records(records)
 
     async def _fetch_missing_records(self, page: LogPage, history_key: str) -> None:
         store = self._store

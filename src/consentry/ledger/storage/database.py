@@ -23,6 +23,7 @@ from consentry.ledger.storage.checksums import (
     verify_database,
 )
 from consentry.ledger.storage.rebuilding import repair_index, salvage_records
+from consentry.ledger.storage.redaction import redact_files
 from consentry.ledger.storage.redo_log import FILE_COUNT, FRAME_ID_LIMIT, Checkpoint, RedoLog
 from consentry.ledger.storage.schema import (
     REPLICA_ROW_KEY,
@@ -149,6 +150,7 @@ class FileDatabase:
             self._wal_path = Path(f"{path}-wal")
             _rewrite_file(self._wal_path)
             self._discard_corrupt_log()
+            self._redact_files(path)
             sync_paths([path.parent])
             self._sync_thread = stack.enter_context(closing(_StorageThread("ledger-sync")))
             self._checkpoint_thread = stack.enter_context(
@@ -246,6 +248,18 @@ class FileDatabase:
                 sync_paths([Path(shutil.copy(path, f"{path}.corrupt"))])
                 os.truncate(path, 0)
 
+    def _redact_files(self, path: Path) -> None:
+        try:
+            redact_files(self._writer, path, self._log_paths)
+        except sqlite3.OperationalError as error:
+            if error.sqlite_errorcode != sqlite3.SQLITE_FULL:
+                raise
+            _logger.error(
+                "%s may keep values of purged rows until the node starts with twice that file's "
+                "size of free disk space",
+                path,
+            )
+
     def _write_frame(self, file_index: int, offset: int, frame: bytes) -> None:
         started_at = time.monotonic()
         descriptor = self._descriptors[file_index]
@@ -328,6 +342,16 @@ def open_database(
         return FileDatabase(path, node_count, rebuilds_if_corrupt=rebuilds_if_corrupt)
     except (sqlite3.Error, OSError) as error:
         raise UnavailableError(f"cannot open the ledger {path}: {error}") from error
+
+
+def redact_database(path: Path) -> None:
+    """Redact a replica that no node opens anymore."""
+    try:
+        with closing(_connect(path, _READER_CACHE_KIB, 0)) as connection:
+            (node_count,) = connection.execute("SELECT node_count FROM replica").fetchone()
+    except sqlite3.Error as error:
+        raise UnavailableError(f"cannot open the ledger {path}: {error}") from error
+    open_database(path, node_count).close()
 
 
 def copy_running_database(source: Path, destination: Path) -> None:

@@ -26,6 +26,7 @@ NODE_COUNTS = (1, 3, 5)
 
 # The checkpoint thread competes for the GIL after each statement, so one covers many rows.
 _ROWS_PER_STATEMENT = 128
+_APPLICATION_ID_MAX = (1 << 31) - 1
 
 _VERSION_1_SCHEMA = """
 CREATE TABLE replica (node_count INTEGER, is_initialized INTEGER, boot_hash INTEGER);
@@ -202,8 +203,26 @@ def apply_changes(connection: sqlite3.Connection, changed_rows: ChangedRows, fra
             _execute_for_rows(
                 connection, f"INSERT OR REPLACE INTO {name} ({columns}) VALUES {{}}", rows
             )
+        is_redacted = has_redaction_marker(connection)
         connection.execute("UPDATE redo_log SET frame_id = ?", (frame_id,))
         store_state_checksum(connection)
+        if is_redacted:
+            store_redaction_marker(connection)
+
+
+def has_redaction_marker(connection: sqlite3.Connection) -> bool:
+    """Return whether release 0.6.0 has written no checkpoint since the files were redacted."""
+    (marker,) = connection.execute("PRAGMA application_id").fetchone()
+    return bool(marker == _compute_redaction_marker(connection))
+
+
+def store_redaction_marker(connection: sqlite3.Connection) -> None:
+    connection.execute(f"PRAGMA application_id = {_compute_redaction_marker(connection):d}")
+
+
+def _compute_redaction_marker(connection: sqlite3.Connection) -> int:
+    frame_id: int = connection.execute("SELECT frame_id FROM redo_log").fetchone()[0]
+    return frame_id % _APPLICATION_ID_MAX + 1
 
 
 def _execute_for_rows(connection: sqlite3.Connection, template: str, rows: list[Row]) -> None:

@@ -7,6 +7,7 @@ from consentry.ledger.archive.format import MANIFEST_PREFIX
 from consentry.ledger.archive.reader import ArchiveReader
 from consentry.ledger.interface import BOOT_PREFIX, CLOSED_PREFIX, Record, get_precedence
 from consentry.ledger.messages import Register
+from consentry.ledger.redaction import redact_record
 from consentry.ledger.replication.fingerprints import RecentFingerprints, compute_fingerprint
 from consentry.ledger.storage.checksums import compute_boot_hash, compute_checksum
 from consentry.ledger.storage.database import Database
@@ -70,7 +71,7 @@ class Store:
         # All that can fail comes first, so that a failure leaves no partial write.
         accepted: dict[str, tuple[Record, int, int]] = {}
         superseded = []
-        for record in records:
+        for record in map(redact_record, records):
             key, checksum = record.key, compute_checksum(record)
             if key in accepted:
                 previous = accepted[key][0]
