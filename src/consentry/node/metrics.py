@@ -137,15 +137,15 @@ class Metrics:
             ),
             "open_permits": (
                 "Permits that this member issued and has not closed.",
-                lambda: len(ledger.list_open_local(PERMIT_GROUP)),
+                lambda: ledger.count_open_local(PERMIT_GROUP),
             ),
             "open_revocations": (
                 "Revocations that are recorded but not acknowledged.",
-                lambda: len(ledger.list_open_local(REVOCATION_GROUP)),
+                lambda: ledger.count_open_local(REVOCATION_GROUP),
             ),
             "pending_reviews": (
                 "Contracts that wait for an officer.",
-                lambda: len(ledger.list_open_local(REVIEW_GROUP)),
+                lambda: ledger.count_open_local(REVIEW_GROUP),
             ),
             "suspected_nodes": (
                 "Nodes, of any member, that failed to answer this node.",

@@ -7,6 +7,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from consentry.consent.approval.slot_index import SlotIndex
 from consentry.consent.contracts import Contracts
 from consentry.consent.resources.data import EngineResources
 from consentry.ledger.interface import CLOSED_PREFIX, Record
@@ -46,6 +47,7 @@ class RunSequences:
         self, resources: EngineResources, contracts: Contracts, coordinator: Coordinator
     ) -> None:
         self._resources = resources
+        self._slots = SlotIndex(resources.ledger)
         self._contracts = contracts
         self._coordinator = coordinator
         self._waiters: dict[asyncio.Event, str] = {}  # The awaited slot's key
@@ -114,7 +116,8 @@ class RunSequences:
         if run.public_contract_id == request.contract_id:
             if run.child is not None:
                 return await register_child(self._resources, run)
-            for slot in range(contract.max_runs):
+            first_slot = await self._slots.find_first_candidate(run.contract_id, run.run_id)
+            for slot in range(first_slot, contract.max_runs):
                 record = await self._resources.find_record(get_slot_key(run.contract_id, slot))
                 if record is None:
                     break

@@ -89,9 +89,10 @@ class Withdrawals:
     async def _sweep_reviews(self) -> None:
         """Close the reviews whose `WithdrawReview` was lost."""
         keys: defaultdict[str, dict[str, str]] = defaultdict(dict)  # By requester and run id
-        for record in self._resources.ledger.list_open_local(REVIEW_GROUP):
-            run_id = record.key.rpartition("/")[2]
-            keys[get_requester(run_id)][run_id] = record.key
+        async for page in self._resources.ledger.iter_open_local(REVIEW_GROUP):
+            for record in page:
+                run_id = record.key.rpartition("/")[2]
+                keys[get_requester(run_id)][run_id] = record.key
         roster = self._resources.environment.roster
         await gather_or_cancel(
             self._close_reviews(*item) for item in keys.items() if item[0] in roster

@@ -17,6 +17,7 @@ from consentry.consent.approval.schemas import (
     check_columns,
     has_changed_columns,
 )
+from consentry.consent.approval.slot_index import SlotIndex
 from consentry.consent.approval.stale_pins import StalePins
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.messages import (
@@ -103,6 +104,7 @@ class Approvals:
         self._permits = permits
         self._quotas = quotas
         self._stale_pins = StalePins(resources, contracts)
+        self._slots = SlotIndex(resources.ledger)
         self._children = Children(resources, contracts, renewals)
         self._member_slots: defaultdict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(_PROPOSALS_PER_MEMBER_MAX)
@@ -383,7 +385,13 @@ class Approvals:
         """Return the run's slot and snapshots. Every driver probes slots in the same order."""
         resources, contract = self._resources, entry.contract
         slots = range(contract.max_runs)
-        for slot in slots if request.slot is None else slots[request.slot : request.slot + 1]:
+        if request.slot is None:
+            slots = slots[
+                await self._slots.find_first_candidate(entry.contract_id, request.run_id) :
+            ]
+        else:
+            slots = slots[request.slot : request.slot + 1]
+        for slot in slots:
             key = get_slot_key(entry.contract_id, slot)
             record: Record | None = resources.ledger.get_local(key)
             if record is None:

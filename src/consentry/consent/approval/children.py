@@ -1,6 +1,6 @@
 """What an approver checks and records before it decides the child contract of a standing run."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -9,13 +9,15 @@ from consentry.consent.approval.renewals import Renewals
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.messages import RequestApproval
 from consentry.consent.notifications import notify_requester
-from consentry.consent.resources.peers import PeerResources
+from consentry.consent.resources.data import TableResources
 from consentry.contracts.standing import get_window_end
 from consentry.ledger.interface import CATALOG_PREFIX, Record
 from consentry.model.encoding import decode
 from consentry.model.errors import PermissionDeniedError, RefusalReason, RefusedError
 from consentry.policy.children import verify_child
 from consentry.protocol.approving import check_unrevoked, create_run_limit_error, get_guard_keys
+from consentry.runtime.shared_operation import SharedOperation
+from consentry.runtime.tasks import retry_while_unavailable
 from consentry.wire.contract import Contract
 from consentry.wire.records import SlotRecord, get_sequence_key, get_slot_key
 from consentry.wire.storage import TableInfo
@@ -28,23 +30,26 @@ _WAITING_COUNT_MAX = 10_000  # Per requester. A run that is not notified still p
 
 def covers_window(contract: Contract, member: str, tables: Mapping[str, TableInfo]) -> bool:
     """Return whether no table of `member` is declared incomplete for the window of `contract`."""
-    if (end := get_window_end(contract)) is None:
-        return True
-    times = (
-        tables[name].complete_through for name in contract.get_tables(member) if name in tables
-    )
+    end = get_window_end(contract)
+    return end is None or _is_complete(end, contract.get_tables(member), tables)
+
+
+def _is_complete(end: float, names: Iterable[str], tables: Mapping[str, TableInfo]) -> bool:
+    times = (tables[name].complete_through for name in names if name in tables)
     return all(time.timestamp() >= end for time in times if time is not None)
 
 
 class Children:
-    def __init__(self, resources: PeerResources, contracts: Contracts, renewals: Renewals) -> None:
+    def __init__(self, resources: TableResources, contracts: Contracts, renewals: Renewals) -> None:
         self._resources = resources
         self._contracts = contracts
         self._renewals = renewals
-        self._waiting_ids: dict[str, dict[str, None]] = {}  # By requester: until the next load
+        # The window's end and this member's tables of each waiting run, by requester and contract
+        self._waiting: dict[str, dict[str, tuple[float, list[str]]]] = {}
+        self._notification = SharedOperation(resources.tasks, self._notify_waiting)
 
     def start(self) -> None:
-        self._resources.ledger.add_listener(CATALOG_PREFIX, self._notify_waiting)
+        self._resources.ledger.add_listener(CATALOG_PREFIX, self._observe_change)
 
     async def assess_child(
         self,
@@ -80,20 +85,32 @@ class Children:
     def _find_wait_reason(
         self, entry: SignedContract, tables: Mapping[str, TableInfo]
     ) -> WaitReason | None:
-        """After `complete_through`, the requester is notified of the next table change."""
+        """After `complete_through`, the requester is notified once the window is covered."""
         if (get_window_end(entry.contract) or 0) > self._resources.environment.get_time():
             return "window"
         if covers_window(entry.contract, self._resources.member, tables):
             return None
-        contract_ids = self._waiting_ids.setdefault(entry.contract.requester, {})
-        if len(contract_ids) < _WAITING_COUNT_MAX:
-            contract_ids[entry.contract_id] = None
+        contract, waiting = entry.contract, self._waiting.setdefault(entry.contract.requester, {})
+        waiting.pop(entry.contract_id, None)
+        names = contract.get_tables(self._resources.member)
+        waiting[entry.contract_id] = get_window_end(contract) or 0, names
+        if len(waiting) > _WAITING_COUNT_MAX:  # The run that has not asked for longest
+            del waiting[next(iter(waiting))]
         return "complete_through"
 
-    def _notify_waiting(self, _: Record) -> None:
-        waiting_ids, self._waiting_ids = self._waiting_ids, {}
-        for requester, contract_ids in waiting_ids.items():
-            notify_requester(self._resources, requester, list(contract_ids))
+    def _observe_change(self, _: Record) -> None:
+        if any(self._waiting.values()):
+            self._notification.start_next_run()
+
+    async def _notify_waiting(self) -> None:
+        random = self._resources.environment.random
+        tables = await retry_while_unavailable(random, self._resources.tables.list_tables)
+        for requester, waiting in self._waiting.items():
+            contract_ids = [key for key, item in waiting.items() if _is_complete(*item, tables)]
+            for contract_id in contract_ids:
+                del waiting[contract_id]
+            if contract_ids:
+                notify_requester(self._resources, requester, contract_ids)
 
     async def _claim_slot(self, entry: SignedContract, request: RequestApproval) -> None:
         """P1: one of the parent's slots, and its window, are the child's before any decision."""

@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from consentry.consent.approval.approvals import REVIEW_GROUP
 from consentry.consent.approval.decisions import get_decision_prefix
+from consentry.consent.approval.open_reviews import OpenReviews
 from consentry.consent.contracts import Contracts
 from consentry.consent.resources.ledger import LedgerResources
 from consentry.consent.scopes import summarize_review
@@ -59,37 +60,32 @@ class Inbox:
     def __init__(self, resources: LedgerResources, contracts: Contracts) -> None:
         self._resources = resources
         self._contracts = contracts
+        self._reviews = OpenReviews(resources.ledger)
 
     async def select_pending(
         self, selection: PendingFilter, cursor: tuple[float, str] | None = None
     ) -> AsyncIterator[tuple[float, str, ReviewSummary]]:
         """Yield the time, id and summary of each contract that is pending by the local replica."""
         ledger, now = self._resources.ledger, self._resources.environment.get_time()
-        records: dict[str, Record] = {}
-        async for page in iter_review_pages(ledger):
-            for record in page:
-                contract_id = record.key.split("/")[1]
-                if record.time <= records.setdefault(contract_id, record).time:
-                    records[contract_id] = record
-        positions = sorted((record.time, contract_id) for contract_id, record in records.items())
-
+        await self._reviews.ensure_loaded()
+        if ledger.count_open_local(REVIEW_GROUP) <= _MAJORITY_READ_COUNT_MAX:
+            for record in await ledger.list_open(REVIEW_GROUP):
+                self._reviews.add_review(record)
         has_record = cache(lambda key: ledger.get_local(key) is not None)
-
-        for index, (time, contract_id) in enumerate(positions):
-            if index % _REVIEWS_PER_STEP == 0:
-                await asyncio.sleep(0)
-            if cursor is not None and (time, contract_id) <= cursor:
-                continue
-            expires_at, summary, ending_keys = _decode_review(records[contract_id])
-            summary = summary or summarize_review(
-                (await self._contracts.get_contract(contract_id)).contract
-            )
-            if (
-                selection.matches_summary(summary)
-                and now < expires_at
-                and not any(map(has_record, ending_keys))
-            ):
-                yield time, contract_id, summary
+        while page := self._reviews.list_page(cursor, _REVIEWS_PER_STEP):
+            for (time, contract_id), record in page:
+                expires_at, summary, ending_keys = _decode_review(record)
+                summary = summary or summarize_review(
+                    (await self._contracts.get_contract(contract_id)).contract
+                )
+                if (
+                    selection.matches_summary(summary)
+                    and now < expires_at
+                    and not any(map(has_record, ending_keys))
+                ):
+                    yield time, contract_id, summary
+            cursor = page[-1][0]
+            await asyncio.sleep(0)
 
     async def group_pending(
         self, selection: PendingFilter, fields: tuple[PendingField, ...]

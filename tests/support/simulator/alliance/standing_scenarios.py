@@ -242,7 +242,7 @@ MUTATIONS = {
     **group_mutations(
         wait_for_complete_tables,
         complete_through_ignored=[
-            Edit("consent.approval.children:covers_window", "time.timestamp() >= end", "True")
+            Edit("consent.approval.children:_is_complete", "time.timestamp() >= end", "True")
         ],
     ),
     **group_mutations(
