@@ -164,6 +164,10 @@ class WorkerEngine:
             "str | None", await self._plan("find_aggregation_violation", (request,), str | None)
         )
 
+    async def find_filtered_tables(self, request: PlanRequest) -> list[tuple[str | None, str]]:
+        result_type = list[tuple[str | None, str]]
+        return list(await self._plan("find_filtered_tables", (request,), result_type))
+
     async def check_preconditions(self, expressions: tuple[str, ...], tables: list[str]) -> None:
         if expressions:
             await self._plan("check_preconditions", (expressions, tables), None, _PRECONDITIONS)

@@ -10,6 +10,7 @@ from consentry.contracts.shapes import ShapePlan, ShapeRequest
 from consentry.dialect.database import SESSION_SQL, SqlError, evaluate_expression
 from consentry.ir.plan import Column, Parameter, PlanRequest, TableSchema
 from consentry.model.errors import InvalidContractError
+from consentry.planner.analysis.escrow_filters import list_filtered_scans
 from consentry.planner.distribution.planning import create_stage_plan, find_hash_keys
 from consentry.planner.frontend.aliases import TableKey
 from consentry.planner.frontend.attached_numbers import check_attached_numbers
@@ -34,6 +35,7 @@ __all__ = [
     "create_stage_plan",
     "find_aggregation_violation",
     "find_draft_checks",
+    "find_filtered_tables",
     "find_hash_keys",
     "find_tables",
     "find_variable_binding",
@@ -50,6 +52,12 @@ def find_tables(queries: tuple[tuple[str, str], ...]) -> list[tuple[str | None, 
         with report_sql_errors(name, sql):
             keys |= {key for _, key in find_table_reads(parse_select(sql))}
     return _sort_tables(keys)
+
+
+def find_filtered_tables(request: PlanRequest) -> list[tuple[str | None, str]]:
+    """Return the (owner, table) pairs whose rows the SQL may drop after the owners' filters."""
+    scans = list_filtered_scans([query.root for query in analyze_request(request)])
+    return _sort_tables((scan.table.owner, scan.table.table) for scan in scans)
 
 
 def _sort_tables(keys: Iterable[TableKey]) -> list[TableKey]:

@@ -19,6 +19,20 @@ _DIALECT = Dialect(
     """,
 )
 _TABLE_REFERENCE = re.compile(r"\binput\.tables\.(\w+)\.(\w+)")
+_COUNT = r"input\.(?:tables\.\w+\.)?row_count"
+_BOUND_TERM = rf"[\s(]*(?:{_COUNT}\s*<=?\s*\d+|\d+\s*>=?\s*{_COUNT}|!?has\([\w.]+\))[\s)]*"
+# Such an expression also holds for fewer rows.
+_UPPER_BOUND = re.compile(rf"{_BOUND_TERM}(?:(?:&&|\|\|){_BOUND_TERM})*")
+
+
+def list_counted_tables(expressions: Iterable[str], tables: Collection[str]) -> set[str]:
+    """Return those of `tables` of which one of `expressions` may demand a minimum of rows."""
+    counted: set[str] = set()
+    for expression in expressions:
+        if not _UPPER_BOUND.fullmatch(expression):
+            names = [table for table, _ in _TABLE_REFERENCE.findall(expression)]
+            counted.update(names if len(names) == expression.count("row_count") else tables)
+    return counted.intersection(tables)
 
 
 def check_preconditions(

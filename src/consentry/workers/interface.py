@@ -407,6 +407,9 @@ class Engine(Protocol):
     async def find_aggregation_violation(self, request: FormRequest) -> str | None:
         """Return why the computation is not proved safe, or None if it is. Memoized."""
 
+    async def find_filtered_tables(self, request: PlanRequest) -> list[tuple[str | None, str]]:
+        """Return the (owner, table) pairs whose rows the escrow may drop. Memoized."""
+
     async def check_preconditions(self, expressions: tuple[str, ...], tables: list[str]) -> None:
         """Raise `InvalidContractError` for an invalid expression, or a table not in `tables`."""
 

@@ -248,8 +248,17 @@ def is_key_proof(record):
     return (record["table"], list(record["columns"])) == ("holders", ["holder_id"])
 
 
-def find_rule(terms):
-    """Return the name of the only rule that can approve a contract with `terms`, or None."""
+def find_rule(terms, requester, bank):
+    """Return the only rule by which `bank` can approve a contract with `terms`, or None."""
+    has_other_recipient = terms["recipient"] not in (None, requester) or terms.get(
+        "partition_banks"
+    )
+    if (
+        terms["condition"]
+        and has_other_recipient
+        and (bank != requester or bank in terms["owners"])
+    ):
+        return None  # The requester could test rows that it does not receive
     purpose, function = terms["purpose"], terms["function"]
     rule = purpose  # Each rule is named after the purpose that it approves
     if function is not None:

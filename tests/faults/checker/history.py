@@ -59,9 +59,8 @@ class Analysis:
     def parties(self):
         return {*self.approvers, *self.terms["escrows"], self.recipient, *self.partition_banks}
 
-    @property
-    def rule(self):
-        return find_rule(self.terms)
+    def get_rule(self, bank):
+        return find_rule(self.terms, self.requester, bank)
 
     @property
     def must_fail(self):
@@ -98,7 +97,7 @@ class Analysis:
             names = {
                 "contract": [terms.get("parent_id", self.contract_id)],
                 "purpose": [terms["purpose"]],
-                "rule": [self.rule],
+                "rule": [self.get_rule(bank)],
                 "table": list_tables(terms["template"]) if bank in terms["owners"] else [],
                 "counterparty": sorted(self.parties),
                 "escrow": terms["escrows"],
@@ -238,7 +237,7 @@ class History:
             for bank in sorted(analysis.approvers)
             if any(e["outcome"] == "ok" for e in self.list_decisions("reject", bank, analysis))
             or not (
-                "approve" in self.list_possible_actions(bank, analysis.rule, start, end)
+                "approve" in self.list_possible_actions(bank, analysis.get_rule(bank), start, end)
                 or any(e["start"] <= end for e in self.list_decisions("approve", bank, analysis))
             )
         ]

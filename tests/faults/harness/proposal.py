@@ -49,8 +49,10 @@ class Proposal:
         return self.recipient not in (*self.approvers, *self.terms["escrows"])
 
     @property
-    def needs_review(self):
-        return dataset.find_rule(self.terms) not in (*RULE_PURPOSES, dataset.FUNCTION_RULE)
+    def reviewing_banks(self):
+        rules = {bank: dataset.find_rule(self.terms, self.bank, bank) for bank in self.approvers}
+        approving_rules = (*RULE_PURPOSES, dataset.FUNCTION_RULE)
+        return [bank for bank, rule in rules.items() if rule not in approving_rules]
 
     def create_contract(self):
         terms, template = self.terms, dataset.TEMPLATES[self.terms["template"]]

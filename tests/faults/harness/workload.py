@@ -153,11 +153,10 @@ class Workload:
             self._start_task(users.submit, proposal)
         if repeat_call(partial(users.submit, proposal), is_determinate)["outcome"] != "ok":
             return
-        if proposal.needs_review:
-            for bank in proposal.approvers:
-                op, condition = draw_weighted(generator, _DECISION_WEIGHTS)
-                decide = partial(users.decide, op, bank, proposal, condition)
-                self._start_task(self._review_contract, decide, proposal, generator.random())
+        for bank in proposal.reviewing_banks:
+            op, condition = draw_weighted(generator, _DECISION_WEIGHTS)
+            decide = partial(users.decide, op, bank, proposal, condition)
+            self._start_task(self._review_contract, decide, proposal, generator.random())
         if generator.random() < 0.06:
             bank = generator.choice(proposal.approvers)
             self._start_task(self._revoke_contract, bank, proposal, generator.uniform(0, 0.6))

@@ -4,6 +4,7 @@ import pyarrow as pa
 import pytest
 
 from consentry import InvalidContractError, RefusedError
+from tests.support.alliances import wait_for_review
 
 BANKS = ["bank_01", "bank_02", "bank_03"]
 CONTRACT = {
@@ -12,7 +13,6 @@ CONTRACT = {
     "escrows": ["bank_04"],
     "recipients": BANKS,
     "deliver": {"partition_by": "payee_bank"},
-    "conditions": {"post": ["SELECT count(*) < 9 FROM result"]},
     "sql": "SELECT payee_bank, amount FROM alliance.payments ORDER BY amount",
 }
 
@@ -31,7 +31,11 @@ def fetch_amounts(alliance, bank, run):
 
 
 def test_each_member_gets_its_rows_until_a_revocation(alliance):
-    run = alliance.connect("bank_01").submit(CONTRACT)
+    conditions = {"post": ["SELECT count(*) < 9 FROM result"]}
+    run = alliance.connect("bank_01").submit({**CONTRACT, "conditions": conditions})
+    for bank in BANKS[:2]:
+        wait_for_review(officer := alliance.connect(bank, "officer"), run)
+        officer.approve(run.contract_id)
     run.wait()
     assert [fetch_amounts(alliance, bank, run) for bank in BANKS] == [[0, 1], [10, 11], []]
     records = list(alliance.connect("bank_04", "auditor").iter_audit_records(kind="delivery"))

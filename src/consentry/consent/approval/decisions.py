@@ -6,6 +6,10 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from consentry.consent.approval.condition_warnings import (
+    find_disclosing_condition,
+    find_filtered_precondition,
+)
 from consentry.consent.approval.endorsements import get_endorsement_prefix, list_endorsements
 from consentry.consent.approval.index_records import create_index_records
 from consentry.consent.approval.policies import Policies
@@ -227,8 +231,29 @@ class Decisions:
                 f"whether another owner has the column {column} changes the meaning of the SQL "
                 f"that {evaluation.rule!r} of {member} approves, so an officer must review it"
             )
-            return replace(evaluation, action="review", rule=None, message=message)
-        return evaluation
+            evaluation = replace(evaluation, action="review", rule=None, message=message)
+        return await self._apply_condition_warnings(contract, evaluation)
+
+    async def _apply_condition_warnings(
+        self, contract: Contract, evaluation: Evaluation
+    ) -> Evaluation:
+        """Turn an approval with a warning into a review, whose message has each warning."""
+        if evaluation.action == "reject":
+            return evaluation
+        member, conditions = self._resources.member, evaluation.conditions
+        disclosure = find_disclosing_condition(contract, member, conditions)
+        is_approved = evaluation.action == "approve" and disclosure is None
+        # No rule relies on the contract's own preconditions, but an officer may.
+        expressions = conditions.pre + (() if is_approved else contract.conditions.pre)
+        miscount = await find_filtered_precondition(self._resources, contract, expressions)
+        if not (warnings := list(filter(None, [disclosure, miscount]))):
+            return evaluation
+        if evaluation.action == "approve":
+            cause = f"{evaluation.rule!r} of {member} matches, but an officer must review it"
+            return replace(
+                evaluation, action="review", rule=None, message=f"{cause}: {'; '.join(warnings)}"
+            )
+        return replace(evaluation, message="; ".join([evaluation.message, *warnings]))
 
     def create_records(
         self, entry: SignedContract, proposal: DecisionRecord, number: int = 0

@@ -9,6 +9,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from consentry.consent.approval.approvals import REVIEW_GROUP
+from consentry.consent.approval.condition_warnings import find_filtered_precondition
 from consentry.consent.approval.decisions import Assessment, Decisions
 from consentry.consent.approval.endorsements import (
     get_endorsement_key,
@@ -223,6 +224,10 @@ class Reviews:
         check_approved(member, assessment.proposal)
         await self._contracts.plans.get_plan(entry.contract_id, contract)
         await self._check_group_size(contract, assessment, conditions, waive_group_size)
+        if cause := await find_filtered_precondition(resources, contract, conditions.pre):
+            raise InvalidContractError(
+                f"conditions.pre: {cause}. Omit the precondition, or state only an upper bound"
+            )
         scopes = {item.scope for item in assessment.proposal.scopes}
         return CheckResult(
             assessment.proposal,

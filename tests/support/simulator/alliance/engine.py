@@ -309,6 +309,9 @@ class FakeEngine:
     async def find_aggregation_violation(self, request):
         return None
 
+    async def find_filtered_tables(self, request):
+        return []
+
     async def check_preconditions(self, expressions, tables):
         preconditions.check_preconditions(expressions, tables)
 

@@ -1,0 +1,103 @@
+"""An officer is told of conditions that test others' rows, or count rows that the SQL drops."""
+
+import pyarrow
+import pytest
+
+from consentry import InvalidContractError
+from tests.support.alliances import (
+    TIMEOUT_SECONDS,
+    create_contract,
+    create_policy,
+    wait_for_review,
+)
+
+RULE = {"name": "all", "when": "true", "action": "approve"}
+MINIMUM = {"pre": ["input.row_count >= 10"]}
+ROWS_SQL = "SELECT id, bank FROM bank_02.accounts"
+TOTAL_SQL = "SELECT sum(id) FROM bank_02.accounts"
+FILTERED_SQL = f"{TOTAL_SQL} WHERE id IN (SELECT 7)"
+PARTITIONS = {"recipients": ["bank_01", "bank_03"], "deliver": {"partition_by": "bank"}}
+
+
+@pytest.fixture(scope="module")
+def alliance(create_module_alliance):
+    alliance = create_module_alliance(
+        bank_count=3, nodes_per_bank=1, synthetic_row_count=0, policy=create_policy()
+    )
+    accounts = pyarrow.table({"id": range(20), "bank": ["bank_01", "bank_03"] * 10})
+    alliance.connect("bank_02", "admin").load_table("accounts", accounts)
+    return alliance
+
+
+@pytest.fixture
+def officer(alliance):
+    return alliance.connect("bank_02", "officer")
+
+
+def create_query(sql, **fields):
+    return create_contract(
+        sql=sql, owners=["bank_02"], escrows=["bank_03"], parameters={}, **fields
+    )
+
+
+def create_entries(analyst, kind, contract, conditions):
+    if kind == "template":
+        template = {"name": "reviewed", "hash": analyst.explain(contract).template_hash}
+        return {"rules": [], "templates": [template | {"conditions": conditions}]}
+    return {"rules": [RULE | {"action": kind, "conditions": conditions}]}
+
+
+def get_decision(analyst, contract):
+    decisions = analyst.explain(contract).expected_decisions
+    return next(item for item in decisions if item.member == "bank_02")
+
+
+@pytest.mark.parametrize("kind", ["approve", "review", "template"])
+@pytest.mark.parametrize("fields", [PARTITIONS, {"recipients": ["bank_03"]}])
+def test_own_conditions_on_rows_of_others_need_an_officer(analyst, apply_policy, kind, fields):
+    contract = create_query(ROWS_SQL, **fields)
+    apply_policy("bank_02", **create_entries(analyst, kind, contract, {"max_result_rows": 50}))
+    for conditions in ({"max_result_rows": 49}, {"post": ["SELECT true"]}, MINIMUM):
+        decision = get_decision(analyst, contract | {"conditions": conditions})
+        assert decision.action == "review"
+        assert "own conditions let bank_01 test" in decision.message
+    for conditions in ({}, {"max_result_rows": 50}):
+        decision = get_decision(analyst, contract | {"conditions": conditions})
+        assert decision.action == ("review" if kind == "review" else "approve")
+        assert "own conditions" not in decision.message
+
+
+@pytest.mark.parametrize("kind", ["approve", "review", "template"])
+def test_precondition_on_dropped_rows_needs_an_officer(analyst, officer, apply_policy, kind):
+    contract = create_query(FILTERED_SQL)
+    apply_policy("bank_02", **create_entries(analyst, kind, contract, MINIMUM))
+    wait_for_review(officer, run := analyst.submit(contract))
+    assert "counts all rows of accounts" in officer.get_contract(run.contract_id).message
+    officer.approve(run.contract_id)
+    assert run.fetch_result(TIMEOUT_SECONDS).column(0).to_pylist() == [7]
+
+
+def test_precondition_on_the_rows_of_the_result_needs_no_officer(analyst, apply_policy):
+    apply_policy("bank_02", rules=[RULE | {"conditions": MINIMUM}])
+    run = analyst.submit(create_query(f"{TOTAL_SQL} WHERE id < 10"))
+    assert run.fetch_result(TIMEOUT_SECONDS).column(0).to_pylist() == [45]
+
+
+def test_officer_neither_adds_nor_overlooks_such_a_precondition(analyst, officer, apply_policy):
+    apply_policy("bank_02", rules=[])
+    wait_for_review(officer, run := analyst.submit(create_query(FILTERED_SQL, conditions=MINIMUM)))
+    assert "counts all rows of accounts" in officer.get_contract(run.contract_id).message
+    with pytest.raises(InvalidContractError, match="counts all rows of accounts"):
+        officer.approve(run.contract_id, MINIMUM)
+    assert officer.approve(run.contract_id, {"pre": ["input.row_count < 99"]}).state == "approved"
+
+
+@pytest.mark.xfail(strict=True, reason="an owner's policy does not see other approvers' conditions")
+def test_requesters_policy_cannot_test_another_partition(analyst, apply_policy):
+    states = []
+    for bound in (18, 19):  # The largest id of bank_03 is 19
+        post = f"SELECT count(*) = 0 FROM result WHERE bank = 'bank_03' AND id > {bound}"
+        apply_policy("bank_01", rules=[RULE | {"conditions": {"post": [post]}}])
+        run = analyst.submit(create_query(ROWS_SQL, **PARTITIONS))
+        states.append(run.wait(TIMEOUT_SECONDS).state)
+    assert states[0] == states[1]

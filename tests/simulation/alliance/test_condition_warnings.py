@@ -1,0 +1,58 @@
+"""No rule approves conditions that test others' rows, or that count rows which the SQL drops."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from consentry.wire.contract import Conditions, DeliveryTerms
+from tests.simulation.alliance.test_conditions import RULE, apply_policy, submit_draft
+from tests.support.simulator.alliance.data import TABLES
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.workload import OWNERS, REQUESTER
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
+
+ROW_LIMIT = Conditions(max_result_rows=10**6)
+PARTITIONS = {"recipients": (REQUESTER, OWNERS[1]), "deliver": DeliveryTerms("account_id")}
+WARNINGS = "consent.approval.condition_warnings"
+DISCLOSURE_EDIT = Edit(f"{WARNINGS}:find_disclosing_condition", "added.merge(own) == added", "True")
+FILTER_EDIT = Edit(f"{WARNINGS}:find_filtered_precondition", "table in counted", "False")
+
+
+async def release_without_officer(rule_conditions, fields):
+    async with start_workload(0) as workload:
+        world, owner = workload.world, OWNERS[0]
+        engine = world.list_machines(owner)[0].engine
+        engine.find_filtered_tables = mock.AsyncMock(return_value=[(None, TABLES[0])])
+        await apply_policy(world, owner, 1, rules=[RULE | {"conditions": rule_conditions}])
+        await submit_draft(workload, **fields)
+        await asyncio.sleep(10)
+        return world.counts["released batches"] > 0
+
+
+@pytest.mark.parametrize(
+    ("rule_conditions", "fields", "edit"),
+    [
+        ({}, PARTITIONS | {"conditions": ROW_LIMIT}, DISCLOSURE_EDIT),
+        ({}, {"recipients": (OWNERS[1],), "conditions": ROW_LIMIT}, DISCLOSURE_EDIT),
+        ({"pre": ["input.row_count >= 1"]}, {}, FILTER_EDIT),
+    ],
+)
+def test_rule_does_not_approve_the_contract(rule_conditions, fields, edit):
+    assert not run_simulation(release_without_officer(rule_conditions, fields))
+    with apply_mutation([edit]):
+        assert run_simulation(release_without_officer(rule_conditions, fields))
+
+
+@pytest.mark.parametrize(
+    ("rule_conditions", "fields"),
+    [
+        ({}, PARTITIONS),
+        ({}, {"conditions": ROW_LIMIT}),
+        ({"pre": ["input.row_count <= 1000000"]}, {}),
+        ({}, {"conditions": Conditions(pre=("input.row_count >= 1",))}),
+    ],
+)
+def test_rule_approves_other_conditions(rule_conditions, fields):
+    assert run_simulation(release_without_officer(rule_conditions, fields))
