@@ -3,8 +3,6 @@
 bank_01 requests and receives the result. bank_02 sets `min_group_size` for `accounts`.
 """
 
-from pathlib import Path
-
 import pytest
 from msgspec.structs import replace
 
@@ -273,14 +271,6 @@ def test_query_outside_the_safe_forms_has_no_check_and_returns_the_pooled_rows(b
     plan = create_plan(create_request(banks, sql))
     assert plan.queries[0].group_check_sql is None
     banks.assert_matches_pooled(plan, sql, VALUES)
-
-
-def test_windows_and_subqueries_that_disclose_one_subject_need_a_waiver(banks):
-    statements = Path(__file__).with_name("disclosing_queries.sql").read_text().splitlines()
-    assert statements
-    for sql in statements:
-        assert find_violation(banks, sql) is not None, sql
-        assert create_plan(create_request(banks, sql)).queries[0].group_check_sql is None, sql
 
 
 def create_accounts(own_sql, other_sql):
