@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from consentry.consent.approval.preconditions import create_scan
 from consentry.consent.resources.data import TableResources
 from consentry.ir.plan import LocalJoin, Plan
+from consentry.ir.scans import Limit
 from consentry.wire.contract import Contract
 from consentry.workers.interface import JoinKeys, Scan
 
@@ -25,6 +26,10 @@ async def apply_local_join(
     source, keys = plan.get_fragment(join.source_fragment), _NO_KEYS
     if source.owner in (None, resources.member):
         source_scan = await create_scan(resources, contract, source, snapshots[source.table])
+        if join.check is not None and isinstance(source_scan.spec.reduction, Limit):
+            # The check relies on the keys of every released row. Which rows past a limit those are
+            # depends on each replica's part range and indexes, so the keys come from all rows.
+            source_scan = replace(source_scan, spec=replace(source_scan.spec, reduction=None))
         resources.tables.request_indexes(snapshots[source.table], source_scan)
         with resources.tables.repair_on_corruption(source_scan.parts):
             found = await resources.engine.collect_own_keys(

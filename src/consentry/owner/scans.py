@@ -8,6 +8,7 @@ from consentry.consent.approval.preconditions import create_scan
 from consentry.consent.messages import BucketRequest, InputRequest
 from consentry.consent.resources.data import EngineResources, TableResources
 from consentry.ir.plan import Fragment, Plan
+from consentry.ir.scans import Distinct, ScanSpec
 from consentry.ir.stages import FragmentKeys, FragmentLayout, format_fragment_hash
 from consentry.model.errors import PermissionDeniedError
 from consentry.owner.local_joins import apply_local_join
@@ -64,7 +65,26 @@ async def add_bucket_hash(
     all_keys = await resources.engine.find_hash_keys(contract.computation)
     keys = next(item for item in all_keys if item.fragment_name == fragment.name)
     count, version = request.bucket_count, request.engine_version
-    return replace(scan, bucket_hash=create_bucket_hash(keys, request.layout, count, version))
+    bucket_hash = create_bucket_hash(keys, request.layout, count, version)
+    return replace(
+        scan, spec=_create_bucket_spec(scan.spec, request.layout), bucket_hash=bucket_hash
+    )
+
+
+def _create_bucket_spec(spec: ScanSpec, layout: FragmentLayout) -> ScanSpec:
+    """Drop a reduction whose buckets would not add up if they came from different scans.
+
+    A row with two minimums of its group exists only in some divisions of the parts into tasks, and
+    those columns may decide its bucket. With one minimum, every division has the lowest row.
+    """
+    is_spread = layout.spreads_nulls or not layout.key_indexes
+    if (
+        is_spread
+        and isinstance(spec.reduction, Distinct)
+        and len(spec.reduction.minimum_columns) > 1
+    ):
+        return replace(spec, reduction=None)
+    return spec
 
 
 def create_bucket_hash(
