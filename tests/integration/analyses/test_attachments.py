@@ -25,6 +25,7 @@ JOIN_SQL = (
     "SELECT s.label, sum(p.amount)::BIGINT AS total FROM alliance.payments p "
     "JOIN attached.suspects s USING (account_id) WHERE s.label <> 'cleared' GROUP BY ALL ORDER BY 1"
 )
+COUNT_SQL = "SELECT count(DISTINCT x) AS value_count FROM attached.origin, alliance.payments"
 SUSPECTS = pa.table({"account_id": [1, 2, 3], "label": ["secret_a", "secret_b", "cleared"]})
 TOTALS = [{"label": "secret_a", "total": 20}, {"label": "secret_b", "total": 40}]
 _table_numbers = itertools.count()
@@ -330,3 +331,42 @@ def test_function_reads_a_frame_and_the_result_of_a_function(alliance, apply_rul
         attachments = {"model": run}
     assert run.fetch_result().to_pylist() == [{"model": b"weights", "n": 3}]
     assert "inputs" not in analyst.get_draft(run.contract_id)
+
+
+def run_function(alliance, column_source, **fields):
+    """Return the run of a function whose column `x` is `column_source`, beside a column `n`."""
+    source = (
+        "import consentry, pyarrow as pa\n@consentry.contract_function\ndef run(context):\n"
+        f"    return pa.table({{'n': [1, 2], 'x': {column_source}}})"
+    )
+    function = {"name": "run", "source": source}
+    run = submit(alliance, "FROM alliance.payments", function=function, **fields)
+    for bank in ("bank_01", *OWNERS):
+        approve_when_pending(alliance.connect(bank, "officer"), run.contract_id)
+    return run
+
+
+@pytest.mark.parametrize(
+    "column_source",
+    [
+        "pa.array([0, 400], pa.duration('ns'))",
+        "pa.array([[0], [400]], pa.list_(pa.duration('ns')))",
+        "pa.array([None, (1, 2, 400)], pa.month_day_nano_interval())",
+        "pa.FixedSizeListArray.from_arrays(pa.array(['a', 'b']).dictionary_encode(), 1)",
+    ],
+)
+def test_sql_never_reads_other_values_than_a_function_returned(alliance, column_source):
+    origin = run_function(alliance, column_source)
+    assert origin.fetch_result().num_rows == 2
+    with pytest.raises(RefusedError, match="cannot read a function's"):
+        fetch_rows(alliance, COUNT_SQL, {"origin": origin})
+    conditions = {"post": ["SELECT count(x) > 0 FROM result"]}
+    with pytest.raises(RefusedError, match="postcondition"):
+        run_function(alliance, column_source, conditions=conditions).fetch_result()
+    conditions = {"post": ["SELECT sum(n) = 3 FROM result"]}
+    assert run_function(alliance, column_source, conditions=conditions).fetch_result().num_rows == 2
+
+
+def test_sql_reads_nanosecond_durations_of_whole_microseconds(alliance):
+    origin = run_function(alliance, "pa.array([0, 1000], pa.duration('ns'))")
+    assert fetch_rows(alliance, COUNT_SQL, {"origin": origin}) == [{"value_count": 2}]

@@ -8,7 +8,7 @@ import pyarrow
 from blake3 import blake3
 
 from consentry.columnar.validation import validate_batch
-from consentry.escrow.compute.relations import BatchSource
+from consentry.escrow.compute.relations import BatchSource, check_readable
 from consentry.escrow.compute.session import Session
 from consentry.model.errors import RefusalReason, RefusedError
 from consentry.model.sql import quote_identifier
@@ -69,7 +69,9 @@ class _StreamSource(BatchSource):
     ) -> Iterator[pyarrow.RecordBatch]:
         with self._record_error():
             for batch in self._reader:
-                yield batch.select(indexes).rename_columns(schema.names)
+                selected = batch.select(indexes)
+                check_readable(selected.columns)
+                yield selected.rename_columns(schema.names)
 
 
 class _ResultFile(io.RawIOBase):

@@ -18,8 +18,9 @@ from duckdb._sources import ArrowScanSource
 
 from consentry.escrow.store.packing import ArrowColumn
 from consentry.ir.plan import Column
-from consentry.model.errors import ConsentryError
+from consentry.model.errors import ConsentryError, RefusalReason, RefusedError
 from consentry.model.thresholds import get_thresholds
+from consentry.streams.codec.value_checks import find_misread_values
 from consentry.workers.database import BATCH_ROW_COUNT
 
 ItemT = TypeVar("ItemT")
@@ -107,8 +108,23 @@ class BatchSource(ArrowScanSource):
 
 
 def create_table_source(table: pyarrow.Table) -> BatchSource:
-    loaders: list[GroupLoader] = [lambda indexes: table.select(indexes).columns]
-    return BatchSource(table.schema, table.num_rows, loaders, None)
+    def load_columns(indexes: Sequence[int]) -> list[ArrowColumn]:
+        columns: list[ArrowColumn] = table.select(indexes).columns
+        check_readable(chunk for column in columns for chunk in column.chunks)
+        return columns
+
+    return BatchSource(table.schema, table.num_rows, [load_columns], None)
+
+
+def check_readable(arrays: Iterable[pyarrow.Array]) -> None:
+    """Refuse the run rather than let SQL read other values than a function returned."""
+    for description in filter(None, map(find_misread_values, arrays)):
+        raise RefusedError(
+            RefusalReason.EXECUTION_FAILED,
+            None,
+            f"SQL cannot read a function's {description} exactly. Return durations in "
+            "microseconds or as integers, and categories in a list of variable size",
+        )
 
 
 def group_by_size(

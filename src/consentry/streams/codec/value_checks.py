@@ -1,4 +1,4 @@
-"""Checks the values that are valid Arrow, but that DuckDB uses as lengths or indexes unchecked."""
+"""Checks the values that are valid Arrow, but that DuckDB misreads or uses unchecked."""
 
 from collections.abc import Iterator
 
@@ -29,6 +29,32 @@ def check_values(column: pyarrow.Array) -> None:
             continue
         if not is_valid:
             raise ValueError(f"a value of type {array.type} is malformed")
+
+
+def find_misread_values(column: pyarrow.Array) -> str | None:
+    """Describe the values of `column` that DuckDB would read as others, if there are any."""
+    if _has_dictionary_in_array(column.type):
+        return "categories in a list of fixed size"
+    for array in _iter_leaves(column):
+        if array.type == pyarrow.month_day_nano_interval() and len(array := array.drop_null()):
+            # Each value is months and days in 64 bits, and then nanoseconds.
+            buffers, offset = [None, array.buffers()[1]], 2 * array.offset
+            words = pyarrow.Array.from_buffers(pyarrow.int64(), 2 * len(array), buffers, 0, offset)
+            array = words[1::2].view(pyarrow.duration("ns"))
+        if array.type == pyarrow.duration("ns"):
+            try:
+                array.cast(pyarrow.duration("us"))
+            except pyarrow.ArrowInvalid:
+                return "durations with nanoseconds"
+    return None
+
+
+def _has_dictionary_in_array(data_type: pyarrow.DataType, is_in_array: bool = False) -> bool:
+    if pyarrow.types.is_dictionary(data_type):
+        return is_in_array or _has_dictionary_in_array(data_type.value_type)
+    is_in_array |= pyarrow.types.is_fixed_size_list(data_type)
+    children = (data_type.field(index).type for index in range(data_type.num_fields))
+    return any(_has_dictionary_in_array(child, is_in_array) for child in children)
 
 
 def _iter_leaves(array: pyarrow.Array) -> Iterator[pyarrow.Array]:
