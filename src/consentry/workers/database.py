@@ -1,6 +1,7 @@
 """The DuckDB instance of a worker. It is created in the fork server, so a fork starts warm."""
 
 import json
+import re
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from functools import cache, lru_cache
@@ -45,6 +46,8 @@ _MACROS = {
         '(part, "timestamp") AS coalesce(system.main.date_trunc(part, "timestamp"), NULL)'
     ),
 }
+_TRY_CAST_PATTERN = re.compile("TRY_CAST", re.IGNORECASE)
+_DISTINCT_FROM_PATTERN = re.compile(r"DISTINCT\s*(FROM|/\*|--)", re.IGNORECASE)  # Or a comment
 _IEJOIN_CONDITION_COUNTS_MAX = {"SEMI": 2, "ANTI": 3}  # With more, the rows can be wrong
 _NESTED_LOOP_THRESHOLD_DEFAULT = 5  # DuckDB's default
 _NESTED_LOOP_THRESHOLD_MAX = 1 << 62
@@ -228,6 +231,9 @@ def submit_query(
     enabled_names += ["top_n_window_elimination"] if traits.has_exact_top_n else []
     # Such a call bypasses its macro. The planner removes the qualifier, except from conditions.
     names = "expression_rewriter,filter_pushdown" if traits.has_system_date_call else ""
+    # It drops a TRY_CAST whose value IS DISTINCT FROM a constant that is NULL, or is not.
+    if _TRY_CAST_PATTERN.search(sql) and _DISTINCT_FROM_PATTERN.search(sql):
+        names += ",expression_rewriter"
     with disable_optimizers(names, enabled_names):
         try:
             with _preserve_nulls(cursor, sql, traits, values):

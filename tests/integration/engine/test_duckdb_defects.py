@@ -18,6 +18,8 @@ ROWS_SQL = """FROM (VALUES
     (2, 'Ismail B', TIMESTAMP '2026-01-30 15:00', {code: 5}),
     (3, 'Other', TIMESTAMP '2026-01-31 09:00', {code: NULL})) v(id, name, opened_at, payer)"""
 
+END_DATE = "if(id = 2, DATE '9999-12-31', opened_at::DATE) AS d"
+
 
 def create_scan(path, sql):
     with duckdb.connect(config={"threads": 1}) as connection:
@@ -42,6 +44,9 @@ def compute_column(sql, thread_count=1):
         ("opened_at::DATE AS d", "date_trunc('hour', d) > '2026-01-30'", [3]),
         ("opened_at::DATE AS d", "datetrunc('minute', d) = '2026-01-30'", [1, 2]),
         ("payer", "payer.code IN (5, NULL)", [2]),
+        ("opened_at", "TRY_CAST(opened_at AS TINYINT) IS NOT DISTINCT FROM NULL", [1, 2, 3]),
+        (END_DATE, "TRY_CAST(d AS TIMESTAMP_NS) IS NOT DISTINCT FROM NULL", [2]),
+        (END_DATE, "NULL IS DISTINCT FROM try_cast(d AS TIMESTAMP_NS)", [1, 3]),
     ],
 )
 def test_owner_selects_and_deletes_the_matching_rows(tmp_path, column, condition, expected_ids):
@@ -58,6 +63,22 @@ def test_qualified_date_trunc_selects_its_day(qualifier):
     days = "(SELECT DATE '2026-03-01' + range::INTEGER AS d FROM range(10))"
     sql = f"SELECT count(*) FROM {days} WHERE {qualifier}date_trunc('hour', d) = '2026-03-08'"
     assert compute_column(sql) == [1]
+
+
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT id FROM {rows} WHERE {cast} IS NOT DISTINCT FROM NULL",
+        "SELECT id FROM {rows} WHERE NOT {cast} IS DISTINCT /* comment */ FROM NULL",
+        "SELECT id FROM {rows} WHERE {cast} IS NOT DISTINCT FROM nullif({time}, {time})",
+        "SELECT id FROM (SELECT id, {cast} AS t FROM {rows}) WHERE t IS NOT DISTINCT FROM NULL",
+        "SELECT max(id) FILTER ({cast} IS NOT DISTINCT FROM NULL) FROM {rows}",
+    ],
+)
+def test_failed_cast_is_not_distinct_from_null(template):
+    rows, cast = f"(SELECT id, {END_DATE} {ROWS_SQL})", "TRY_CAST(d AS TIMESTAMP_NS)"
+    sql = template.format(rows=rows, cast=cast, time="TIMESTAMP_NS '2026-01-01'")
+    assert compute_column(sql) == [2]
 
 
 def test_table_of_a_job_is_filtered_by_a_part_of_nanoseconds():
