@@ -1,6 +1,7 @@
 """Verifies the statistics of a Parquet file. The node process must not import this module.
 
-DuckDB skips rows and decides filters by them, but some writers order values differently.
+DuckDB skips rows and decides filters by them, and by Bloom filters. A writer's name does not prove
+them right: old releases have defects, and a program that appends to a file may keep that name.
 """
 
 import glob
@@ -12,7 +13,7 @@ import pyarrow
 import pyarrow.compute
 import pyarrow.parquet
 
-from consentry.model.part_files import TRUSTED_WRITERS
+from consentry.model.part_files import PART_MARK, UNMARKED_PART_WRITER
 
 _STATISTICS_SQL = """
     SELECT column_id, list(coalesce(stats_min_value, stats_min) ORDER BY row_group_id),
@@ -22,13 +23,25 @@ _STATISTICS_SQL = """
 """
 
 
+def has_trusted_statistics(metadata: pyarrow.parquet.FileMetaData) -> bool:
+    """Return whether a scan of a stored part may skip rows by its statistics and Bloom filters."""
+    return _is_marked(metadata) or (metadata.created_by or "").startswith(UNMARKED_PART_WRITER)
+
+
+def _is_marked(metadata: pyarrow.parquet.FileMetaData) -> bool:
+    return PART_MARK.encode() in (metadata.metadata or {})
+
+
 def find_wrong_statistics(
     path: str | os.PathLike[str],
     parquet: pyarrow.parquet.ParquetFile,
     read_values: Callable[[int, int], pyarrow.Array],
 ) -> set[str]:
-    """Return the columns with such statistics. `read_values` takes a row group and a column."""
-    if (parquet.metadata.created_by or "").startswith(TRUSTED_WRITERS):
+    """Return the columns whose wrong statistics a scan would trust.
+
+    `read_values` takes a row group and a column.
+    """
+    if _is_marked(parquet.metadata) or not has_trusted_statistics(parquet.metadata):
         return set()
     names = set()
     with duckdb.connect(config={"threads": 1, "async_threads": 0}) as connection:

@@ -9,7 +9,9 @@ from consentry.model.errors import InvalidRequestError, UnavailableError
 
 BLOCK_BYTES = 256 << 10
 BLOCK_CHECKSUM_BYTES = 16
-TRUSTED_WRITERS = ("DuckDB", "parquet-cpp-arrow")  # Their Parquet statistics are correct
+PART_MARK = "consentry"  # A key in the metadata of each Parquet file that Consentry writes
+# Up to release 0.6.0 its files had no mark, and this writer. Nodes verify such an upload.
+UNMARKED_PART_WRITER = "DuckDB version v2.0.1 "
 INDEX_DIRECTORY_SUFFIX = ".indexes"  # After a part's path. The directory has a file per column
 INDEXED_ROW_COUNT_MAX = (1 << 24) - 1
 

@@ -33,6 +33,7 @@ from consentry.model.part_files import (
 )
 from consentry.workers.part_file_system import read_footer, read_part
 
+_MAPPED_WRITERS = ("DuckDB", "parquet-cpp-arrow")  # The page parser is tested on their files
 _FORMAT_VERSION = b"1"
 # Pages are decoded together until they reach either.
 _BATCH_ROW_COUNT = 1 << 20
@@ -76,7 +77,7 @@ def ensure_page_map(part: PartFile) -> None:
         path.touch()
         return
     columns: PartMap = {}
-    if read_footer(part).has_trusted_statistics:
+    if read_footer(part).writer.startswith(_MAPPED_WRITERS):
         with suppress(LookupError, ValueError, OverflowError, pyarrow.ArrowException):
             columns = _map_columns(read_part(part))
     data = msgspec.msgpack.encode(columns)

@@ -13,11 +13,11 @@ from typing import NamedTuple
 import pyarrow.parquet
 from fsspec import AbstractFileSystem
 
+from consentry.columnar.parquet_statistics import has_trusted_statistics
 from consentry.ir.plan import Column
 from consentry.model.part_files import (
     BLOCK_BYTES,
     BLOCK_CHECKSUM_BYTES,
-    TRUSTED_WRITERS,
     CorruptPartError,
     PartFile,
     compute_block_checksum,
@@ -92,7 +92,7 @@ def format_relation(
     stored_columns = [column for known in spellings.values() for column in known.values()]
     relation = _format_read(parts, stored_columns)
     # DuckDB pushes no filter below an offset, so it decides none by the parts' statistics.
-    barrier = "" if all(map(_has_trusted_statistics, parts)) else " OFFSET 0"
+    barrier = "" if all(read_footer(part).has_trusted_statistics for part in parts) else " OFFSET 0"
     if len(stored_columns) == len(columns):
         items = ["*", *virtual_names]
         return f"(SELECT {', '.join(items)} FROM {relation}{barrier})" if barrier else relation
@@ -112,6 +112,7 @@ def has_columns(part: PartFile, columns: Sequence[Column]) -> bool:
 
 class Footer(NamedTuple):
     row_count: int
+    writer: str
     has_trusted_statistics: bool
     null_counts: dict[str, int]  # By name, of the flat columns that have a trusted count
 
@@ -124,15 +125,16 @@ def read_footer(part: PartFile) -> Footer:
         byte_count = int.from_bytes(reader.read(4), "little") + _TRAILER_BYTES
         reader.seek(max(part.byte_count - byte_count, 0))
         metadata = pyarrow.parquet.read_metadata(pyarrow.BufferReader(reader.read(byte_count)))
-    if not _has_trusted_statistics(part):
-        return Footer(metadata.num_rows, False, {})
+    writer = sys.intern(metadata.created_by or "")
+    if not has_trusted_statistics(metadata):
+        return Footer(metadata.num_rows, writer, False, {})
     row_groups, null_counts = list(map(metadata.row_group, range(metadata.num_row_groups))), {}
     for index, column in enumerate(metadata.schema):
         if column.path == column.name and not column.max_repetition_level:
             chunks = [row_group.column(index).statistics for row_group in row_groups]
             if all(item is not None and item.has_null_count for item in chunks):
                 null_counts[sys.intern(column.name)] = sum(item.null_count for item in chunks)
-    return Footer(metadata.num_rows, True, null_counts)
+    return Footer(metadata.num_rows, writer, True, null_counts)
 
 
 def _fold_ascii(name: str) -> bytes:
@@ -143,16 +145,6 @@ def _fold_ascii(name: str) -> bytes:
 def _read_column_names(part: PartFile) -> tuple[str, ...]:
     with mount_parts([part]), database.open_cursor() as cursor:
         return tuple(map(sys.intern, cursor.sql(f"FROM {_format_read([part], ())}").columns))
-
-
-@lru_cache(maxsize=_CACHED_PART_COUNT_MAX)
-def _has_trusted_statistics(part: PartFile) -> bool:
-    """Releases up to 0.4.0 stored the files of other writers without verifying their statistics."""
-    url = quote_literal(URL_PREFIX + part.blob_id)
-    sql = f"SELECT created_by FROM parquet_file_metadata({url})"
-    with mount_parts([part]), database.open_cursor() as cursor:
-        [(writer,)] = cursor.execute(sql).fetchall()
-    return str(writer).startswith(TRUSTED_WRITERS)
 
 
 def _format_read(parts: Sequence[PartFile], columns: Sequence[Column]) -> str:

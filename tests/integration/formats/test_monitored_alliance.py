@@ -3,6 +3,7 @@
 import json
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 
 import consentry
@@ -24,6 +25,7 @@ from tests.integration.formats.test_recorded_alliance import (
     read_rows,
     verify_export,
 )
+from tests.support.misleading_parquet import ARROW_10_COUNTRIES
 
 pytestmark = pytest.mark.skipif(not FAKETIME_LIBRARY, reason="faketime is not installed")
 
@@ -137,6 +139,23 @@ def test_submission_key_still_binds(alliance, get_run, title):
 )
 def test_table_has_its_rows(alliance, table, expected):
     assert read_rows(alliance, table) == expected
+
+
+@pytest.mark.parametrize(
+    ("source", "expected_ids"),
+    [
+        ("arrow_10 WHERE country = 'SE'", [5, 7]),
+        ("half_floats WHERE score = 0.5 AND id < 4", [1, 3]),
+    ],
+)
+def test_filter_ignores_the_misleading_metadata_of_a_stored_file(alliance, source, expected_ids):
+    assert [row["id"] for row in read_rows(alliance, source, order="id")] == expected_ids
+
+
+def test_upsert_replaces_a_row_of_a_stored_file_with_wrong_statistics(alliance):
+    rows = pa.table({"id": [8], "country": ["DE"]})
+    table = alliance.connect(BANK, "admin").load_table("arrow_10", rows, "upsert", key=["country"])
+    assert table.row_count == len(ARROW_10_COUNTRIES)
 
 
 def test_values_of_each_type_are_unchanged(alliance):

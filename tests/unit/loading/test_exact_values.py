@@ -272,8 +272,7 @@ def test_wrong_statistics_do_not_reach_a_part(tmp_path):
     assert not find_misdescribed_columns(path)
     head, _, tail = path.read_bytes().rpartition(b"high")  # The minimum in the footer
     path.write_bytes(head + b"mild" + tail)
-    with pytest.raises(InvalidRequestError, match=r"'risk'.*contradict the file's statistics"):
-        describe_part(str(path))
+    assert describe_part(str(path)).row_count == 2  # No scan trusts that writer.
     actual = convert(path, derive={"is_high": "risk = 'high'"})
     assert actual["is_high"][1] == ["true", "false"]
     (part,) = iter_parts(path, ColumnMapping({}, (), {}), CsvOptions(), None, lambda _: None)

@@ -34,11 +34,10 @@ def test_in_memory_source_keeps_names_and_types(create_source):
     assert convert(create_source(VALUES)) == EXPECTED
 
 
-def test_small_parquet_file_is_uploaded_unchanged(tmp_path):
+def test_small_parquet_file_keeps_names_and_types(tmp_path):
     path = tmp_path / "table.parquet"
     pq.write_table(pa.table(VALUES), path)
-    [part] = parts.iter_parts(path, ColumnMapping({}, (), {}), CsvOptions(), None, print)
-    assert part.data == path.read_bytes()
+    assert convert(path) == EXPECTED
 
 
 def test_large_parquet_file_is_split_in_order(tmp_path, monkeypatch):

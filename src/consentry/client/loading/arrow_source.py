@@ -29,20 +29,10 @@ from consentry.columnar.parquet_checks import (
     iter_leaf_types,
 )
 from consentry.model.errors import InvalidRequestError
-from consentry.model.part_files import TRUSTED_WRITERS
 from consentry.model.sql import quote_literal
 
 _BATCH_ROW_COUNT = 65_536
 _JULIAN_DAYS_BEFORE_EPOCH = 719_470  # From 1 March of the year 0 to 1970-01-01
-
-
-def needs_conversion(path: Path) -> bool:
-    """Return whether DuckDB alone might not read all values of a Parquet file exactly."""
-    # Writing a file again is faster than verifying its statistics. See journal/load-speed.md.
-    writer = pyarrow.parquet.read_metadata(path).created_by or ""
-    return not writer.startswith(TRUSTED_WRITERS) or bool(
-        find_inexact_columns(path) or _read_range_indexes(path)
-    )
 
 
 def is_parquet(path: Path) -> bool:

@@ -17,7 +17,6 @@ from fsspec.implementations.memory import MemoryFileSystem
 
 from consentry.client.loading.arrow_source import (
     is_parquet,
-    needs_conversion,
     open_parquet,
     open_table,
 )
@@ -27,7 +26,7 @@ from consentry.client.loading.date_columns import restrict_date_format
 from consentry.client.loading.derivation import derive_columns
 from consentry.client.loading.file_sets import is_file_set, open_file_set
 from consentry.client.loading.frame_source import open_frame
-from consentry.client.loading.ignored_options import check_layout_options, list_given_options
+from consentry.client.loading.ignored_options import check_layout_options
 from consentry.client.loading.options import (
     ColumnMapping,
     CsvOptions,
@@ -88,14 +87,6 @@ def _encode_parts(
     temporary_directory: str | None,
 ) -> Iterator[EncodedPart]:
     try:
-        is_unmapped = table is None and not any(vars(mapping).values())
-        is_unmapped &= not list_given_options(csv_options)
-        if is_unmapped and isinstance(data, Path) and is_parquet(data):
-            row_count = pyarrow.parquet.read_metadata(data).num_rows
-            is_small = row_count <= PART_ROWS_TARGET and data.stat().st_size <= PART_BYTES_TARGET
-            if is_small and not needs_conversion(data):
-                yield EncodedPart(data.read_bytes(), row_count)
-                return
         with (
             tempfile.TemporaryDirectory(
                 prefix="consentry-load-", dir=temporary_directory
