@@ -7,7 +7,6 @@ import pyarrow.parquet as pq
 import pytest
 
 from consentry.client.loading import parts
-from consentry.client.loading.options import ColumnMapping, CsvOptions
 from consentry.model.errors import InvalidRequestError
 from tests.unit.loading.conversion import convert
 
