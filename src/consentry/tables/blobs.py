@@ -7,7 +7,7 @@ fetches what it lacks and removes everything else.
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterable, Awaitable, Callable, Iterator, Sequence
+from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -80,6 +80,7 @@ class ReplicatedBlobStore:
         self._missed_deletions: LruCache[str, None] = LruCache(_BATCH_SIZE)
         self._unchecked_blobs: dict[str, Blob] = {}
         self._has_unchecked_blobs = asyncio.Event()
+        self._reserved_bytes = 0  # Of the parts that this node is writing
         self._orphan_times: dict[tuple[str, float], float] = {}  # By file name and change time
         # Until this is False, the loss of another node's disk may lose the last copy of a blob.
         self.is_restoring = True
@@ -116,7 +117,8 @@ class ReplicatedBlobStore:
         return self.replica.files.get_path(blob_id)
 
     async def check_space(self, byte_count: int) -> None:
-        """Refuse a large upload that would take the ledger's reserve on a node that answers."""
+        """Refuse a write that would take the ledger's reserve on a node that answers."""
+        required_bytes = DISK_RESERVE_BYTES + self._reserved_bytes + byte_count
 
         async def check_node(node: NodeId) -> None:
             with contextlib.suppress(UnavailableError):
@@ -126,18 +128,26 @@ class ReplicatedBlobStore:
                     free_bytes = await self._transport.call(
                         node, GetFreeBytes(), _SPACE_TIMEOUT_SECONDS
                     )
-                if free_bytes < DISK_RESERVE_BYTES + byte_count:
+                if free_bytes < required_bytes:
                     raise InsufficientStorageError(
-                        f"the load does not fit on node {node}: its next part has "
-                        f"{byte_count >> 20} MiB, {free_bytes >> 20} MiB are free, and the ledger "
-                        f"reserves {DISK_RESERVE_BYTES >> 20} MiB. Nothing was loaded"
+                        f"the change does not fit on node {node}: {free_bytes >> 20} MiB are free, "
+                        f"it and concurrent ones need {(required_bytes - DISK_RESERVE_BYTES) >> 20}"
+                        f" MiB, and the ledger reserves {DISK_RESERVE_BYTES >> 20} MiB. Nothing "
+                        "was loaded or changed"
                     )
 
-        if byte_count > CHUNK_BYTES:
-            nodes = self._environment.roster.get_member(self._environment.member).node_ids
-            await gather_or_cancel(
-                check_node(n) for n in nodes if not self._transport.is_suspected(n)
-            )
+        nodes = self._environment.roster.get_member(self._environment.member).node_ids
+        await gather_or_cancel(check_node(n) for n in nodes if not self._transport.is_suspected(n))
+
+    @contextlib.asynccontextmanager
+    async def reserve_space(self, byte_count: int) -> AsyncIterator[None]:
+        """Like `check_space`. This node's other checks count `byte_count` until the body ends."""
+        self._reserved_bytes += byte_count
+        try:
+            await self.check_space(0)
+            yield
+        finally:
+            self._reserved_bytes -= byte_count
 
     def is_removed(self, blob: Blob) -> bool:
         """Return whether this node knows that the blob is deleted, and has no verified file."""

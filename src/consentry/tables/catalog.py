@@ -2,7 +2,6 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
-from contextlib import suppress
 from typing import Any
 
 from msgspec.structs import replace
@@ -10,20 +9,14 @@ from msgspec.structs import replace
 from consentry.ledger.interface import CATALOG_PREFIX, CATALOG_TOPIC, Ledger, Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome, add_audit_listener
 from consentry.model.encoding import decode, encode
-from consentry.model.errors import NotFoundError, StaleRequestError, UnavailableError
+from consentry.model.errors import NotFoundError
 from consentry.model.part_files import CorruptPartError
 from consentry.runtime.cache import LruCache
 from consentry.runtime.environment import Environment
-from consentry.runtime.tasks import TaskSet
-from consentry.tables.change_lock import (
-    APPEND_DELAY_SECONDS_MAX,
-    RESERVATION_SECONDS,
-    AppendBackoff,
-    ChangeLock,
-)
+from consentry.tables.change_lock import ChangeLock
+from consentry.tables.contention import ContentionHints
 from consentry.tables.manifests import Manifest, decode_manifest, encode_manifest, resolve_snapshot
 from consentry.tables.records import (
-    CONTENTION_PREFIX,
     EVENT_PREFIX,
     PURGE_GROUP,
     PURGE_PREFIX,
@@ -43,7 +36,6 @@ from consentry.wire.storage import TableInfo
 _SNAPSHOT_CACHE_SIZE = 256
 _VERSION_BATCH_SIZE = 500
 _BARRIER_COUNT_MAX = 1000
-_UNCONTENDED_ATTEMPTS_MAX = 3
 
 
 class VersionedCatalog:
@@ -55,28 +47,7 @@ class VersionedCatalog:
         self._snapshots: LruCache[str, Snapshot] = LruCache(_SNAPSHOT_CACHE_SIZE)
         self._lock = ChangeLock()
         add_audit_listener(ledger, CATALOG_PREFIX, _create_events)
-        self._backoff = AppendBackoff()
-        ledger.add_listener(CONTENTION_PREFIX, lambda _: self._backoff.start_delay())
-        ledger.add_listener(CATALOG_PREFIX, self._end_backoff)
-
-    def _end_backoff(self, record: Record) -> None:
-        if self._backoff.is_active:
-            event = decode_value(record, CatalogVersion).event
-            if event is not None and event.details.get("mode") != "append":
-                self._backoff.end_delay()
-
-    async def _report_contention(self) -> None:
-        key = CONTENTION_PREFIX + self._environment.create_id()
-        with suppress(UnavailableError), self._ledger.expedite_operations():  # Reaches all nodes
-            await self._ledger.append([Record(key, b"", self._environment.get_time())])
-
-    async def _renew_contention(self) -> None:
-        """Extend the delay of appends at all nodes, up to `APPEND_DELAY_SECONDS_MAX`."""
-        with suppress(TimeoutError):
-            async with asyncio.timeout(APPEND_DELAY_SECONDS_MAX - RESERVATION_SECONDS / 2):
-                while True:
-                    await asyncio.sleep(RESERVATION_SECONDS / 2)
-                    await self._report_contention()
+        self._hints = ContentionHints(environment, ledger)
 
     async def read_current(self) -> CatalogVersion:
         """Return a version that is no older than any acknowledged change."""
@@ -197,24 +168,11 @@ class VersionedCatalog:
             key = get_sequence_key(CATALOG_PREFIX, successor.number)
             return Record(key, encode(successor), self._environment.get_time(), topic=CATALOG_TOPIC)
 
-        attempt_count, start_time, loop = 0, 0.0, asyncio.get_running_loop()
+        contender = self._hints.create_contender(expected_snapshot_id)
 
         async def check_change() -> Record:
-            nonlocal attempt_count, start_time
-            attempt_count += 1
-            if attempt_count == 1:
-                start_time = loop.time()
-            is_slow = loop.time() - start_time > RESERVATION_SECONDS
-            is_contended = is_slow or attempt_count > _UNCONTENDED_ATTEMPTS_MAX
-            if expected_snapshot_id is None or not is_contended:
+            async with contender.enclose_attempt():
                 return await create_proposal()
-            await self._report_contention()  # Appends can win without making it stale.
-            renewals = TaskSet()
-            renewals.start(self._renew_contention())
-            try:
-                return await create_proposal()
-            finally:
-                renewals.cancel()
 
         async def create_proposal() -> Record:
             while True:
@@ -227,17 +185,16 @@ class VersionedCatalog:
                     if (await self.read_current()).number == current.number:
                         raise
 
-        async with self._lock.acquire(expected_snapshot_id):
-            if expected_snapshot_id is None:
-                await self._backoff.wait_until_ended()
-            try:
-                record = await outcome.commit_record(self._ledger, check_change)
-            except StaleRequestError:
-                if "." in (expected_snapshot_id or ""):  # An earlier refusal returned this id.
-                    await self._report_contention()
-                raise
+        async with self._lock.acquire(expected_snapshot_id), contender.enclose_request():
+            record = await outcome.commit_record(self._ledger, check_change)
             version = await self._publish(record)
         return (version.event is None and await find_details()) or _get_details(version)
+
+    async def commit_empty_version(self) -> None:
+        async def create_successor(current: CatalogVersion) -> CatalogVersion:
+            return replace(current, event=None)
+
+        await self.commit_change(self._environment.create_id(), create_successor)
 
     async def publish_current(self) -> CatalogVersion:
         """Return the current version, and store its event in case its proposer crashed."""

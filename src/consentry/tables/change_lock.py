@@ -1,13 +1,12 @@
-"""Lets the table changes at one node take turns instead of competing."""
+"""Lets the table changes at one node take turns instead of competing. See also `contention`."""
 
 import asyncio
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 
 from consentry.model.errors import StaleRequestError
 
 RESERVATION_SECONDS = 2.0
-APPEND_DELAY_SECONDS_MAX = 20.0  # Below the default timeout of a client
 
 
 class ChangeLock:
@@ -40,35 +39,3 @@ class ChangeLock:
     def _release(self) -> None:
         self._reservation = None
         self._lock.release()
-
-
-class AppendBackoff:
-    """Delays this node's appends while another change is repeated, possibly at another node."""
-
-    def __init__(self) -> None:
-        self._deadline = self._deadline_max = 0.0
-        self._has_ended = asyncio.Event()
-        self._has_ended.set()
-
-    @property
-    def is_active(self) -> bool:
-        return not self._has_ended.is_set() and asyncio.get_running_loop().time() < self._deadline
-
-    def start_delay(self) -> None:
-        """Start a delay of `RESERVATION_SECONDS`, or extend the active one."""
-        now = asyncio.get_running_loop().time()
-        if not self.is_active:
-            self._deadline_max = now + APPEND_DELAY_SECONDS_MAX
-        self._deadline = min(now + RESERVATION_SECONDS, self._deadline_max)
-        self._has_ended.clear()
-
-    def end_delay(self) -> None:
-        self._has_ended.set()
-
-    async def wait_until_ended(self) -> None:
-        deadline = 0.0
-        while self.is_active and deadline < self._deadline:
-            deadline = self._deadline
-            with suppress(TimeoutError):
-                async with asyncio.timeout_at(deadline):
-                    await self._has_ended.wait()

@@ -56,4 +56,7 @@ class Tables(Protocol):
         """Have every node index the columns that `scan` looks up. It has the snapshot's parts."""
 
     def repair_on_corruption(self, parts: Sequence[PartFile]) -> AbstractContextManager[None]:
-        """Enclose each scan of `parts`, so that its `CorruptPartError` starts their repair."""
+        """Enclose each scan of `parts`, so that its `CorruptPartError` starts their repair.
+
+        Temporary copies among them are not deleted meanwhile.
+        """

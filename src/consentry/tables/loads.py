@@ -8,19 +8,21 @@ from msgspec.structs import replace
 
 from consentry.contracts.table_rules import LoadRequest, unite_columns
 from consentry.ir.plan import Column
-from consentry.model.errors import ConflictError, InvalidRequestError
+from consentry.model.errors import ConflictError, InsufficientStorageError, InvalidRequestError
 from consentry.model.part_files import PartTooWideError
 from consentry.runtime.environment import Environment
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.layout import find_merge_start
-from consentry.tables.parts import PartStore
-from consentry.tables.records import Append, CatalogVersion, LoadSpan, Snapshot, Upload
+from consentry.tables.parts import PartStore, PartWriter
+from consentry.tables.records import Append, CatalogVersion, LoadSpan, Part, Snapshot, Upload
 from consentry.tables.removal import RowRemover
 from consentry.tables.retention import PartRetention
 from consentry.tables.staleness import check_expected_snapshot
 from consentry.wire.storage import TableInfo
 
 LOAD_HISTORY_LENGTH_MAX = 500  # Every snapshot lists this many recent loads
+
+_MERGE_COUNT_MAX = 2
 
 
 class Load:
@@ -35,6 +37,7 @@ class Load:
         name: str,
         request: LoadRequest,
         uploads: Sequence[Upload],
+        writer: PartWriter,
     ) -> None:
         self._environment = environment
         self._catalog = catalog
@@ -44,8 +47,19 @@ class Load:
         self._request = request
         self._uploads = uploads
         self._new_parts = [upload.part for upload in uploads if upload.part.row_count]
-        self._remover = RowRemover(parts)
+        self._writer = writer
+        self._remover = RowRemover(parts, writer)
         self._has_checked_keys = False
+        self._merged: Upload | None = None
+        self._merge_count = 0
+
+    @property
+    def is_prepared(self) -> bool:
+        return self._remover.has_outcomes
+
+    def set_request(self, request: LoadRequest) -> None:
+        """Continue with a retry, which differs only in `expected_snapshot_id`."""
+        self._request = request
 
     async def prepare_base(self, current: CatalogVersion) -> Snapshot | None:
         """Check the request, and return what it keeps of the table, before its own rows."""
@@ -79,12 +93,10 @@ class Load:
         snapshot_id, columns = self._environment.create_id(), self._unite_columns(base)
         parts = [*(base.parts if base else ()), *self._new_parts]
         kept_count = len(parts) - len(self._new_parts)
-        if (start := find_merge_start(parts)) is not None:
-            with suppress(PartTooWideError):  # A merge is optional.
-                merged = await self._parts.merge(parts[start:], columns, self._name, current.number)
-                # DuckDB writes a few types differently from how it reads them. These stay apart.
-                if _get_types(merged.columns) == _get_types(columns):
-                    parts[start:], kept_count = [merged.part], min(start, kept_count)
+        if (start := await self._ensure_merge(current, parts, kept_count, columns)) is not None:
+            assert self._merged is not None
+            parts[start : start + len(self._merged.merge_inputs)] = [self._merged.part]
+            kept_count = min(start, kept_count)
         table = TableInfo(
             self._name,
             columns,
@@ -125,6 +137,40 @@ class Load:
         await self._catalog.write_snapshot(snapshot, base)
         return snapshot_id
 
+    async def _ensure_merge(
+        self,
+        current: CatalogVersion,
+        parts: Sequence[Part],
+        kept_count: int,
+        columns: tuple[Column, ...],
+    ) -> int | None:
+        """Return the index in `parts` of the first input of `self._merged`, or None without one.
+
+        A merge is optional. The first one includes the load's own parts, so another append to the
+        table outdates it. The second and last one has only parts of the table.
+        """
+        if self._merged is not None:
+            start = _find_inputs(self._merged, parts)
+            with suppress(ConflictError):
+                if start is not None and _get_types(self._merged.columns) == _get_types(columns):
+                    await self._retention.check_uploads(current, [self._merged])
+                    return start
+            outdated, self._merged = self._merged, None
+            await self._parts.delete_written(self._writer, [outdated.part])
+        candidates = parts[:kept_count] if self._merge_count else parts
+        if self._merge_count == _MERGE_COUNT_MAX or (start := find_merge_start(candidates)) is None:
+            return None
+        merge_count, self._merge_count = self._merge_count, _MERGE_COUNT_MAX
+        with suppress(PartTooWideError, InsufficientStorageError):
+            merged = await self._parts.merge(
+                candidates[start:], columns, self._name, current.number, self._writer
+            )
+            # DuckDB writes a few types differently from how it reads them. These stay apart.
+            if _get_types(merged.columns) == _get_types(columns):
+                self._merged, self._merge_count = merged, merge_count + 1
+                return start
+        return None
+
     async def _read_previous(self, current: CatalogVersion) -> Snapshot | None:
         snapshot_id = current.snapshot_ids.get(self._name)
         return None if snapshot_id is None else await self._catalog.read_snapshot(snapshot_id)
@@ -152,6 +198,14 @@ def _resolve_key(table: str, columns: Sequence[Column], key: Sequence[str]) -> t
         if name.lower() not in names:
             raise InvalidRequestError(f"key names {name!r}, which is no column of table {table!r}")
     return tuple(dict.fromkeys(names[name.lower()] for name in key))
+
+
+def _find_inputs(merged: Upload, parts: Sequence[Part]) -> int | None:
+    """Return the index at which `parts` has the inputs of `merged`, consecutively."""
+    input_ids = [part_id for part_id, _ in merged.merge_inputs]
+    part_ids = [part.blob.blob_id for part in parts]
+    start = part_ids.index(input_ids[0]) if input_ids[0] in part_ids else 0
+    return start if part_ids[start : start + len(input_ids)] == input_ids else None
 
 
 def _get_types(columns: Sequence[Column]) -> dict[str, str]:

@@ -25,16 +25,15 @@ from consentry.ledger.requests import UNRECORDED, RequestOutcome
 from consentry.model.encoding import compute_digest
 from consentry.model.errors import (
     ConflictError,
+    InsufficientStorageError,
     InvalidRequestError,
     NotFoundError,
     StaleRequestError,
 )
 from consentry.model.identity import User
 from consentry.model.part_files import CorruptPartError
-from consentry.runtime.cache import LruCache
 from consentry.runtime.environment import Environment
 from consentry.tables.catalog import VersionedCatalog
-from consentry.tables.change_lock import RESERVATION_SECONDS
 from consentry.tables.parts import PartStore
 from consentry.tables.purging import (
     PurgedHistory,
@@ -42,17 +41,17 @@ from consentry.tables.purging import (
     is_table_name_known,
     record_purge,
 )
-from consentry.tables.records import CatalogVersion, Part, Snapshot
+from consentry.tables.records import CatalogVersion, Part, Snapshot, Upload
 from consentry.tables.removal import Removal, RowRemover
 from consentry.tables.retention import PartRetention
 from consentry.tables.retirement import PartRetirement
 from consentry.tables.staleness import check_expected_snapshot
+from consentry.tables.writers import Change, PartWriters
 from consentry.wire.records import EventRecord
 from consentry.wire.storage import TableInfo
 from consentry.workers.interface import Engine
 
 _TASK_MODULE = "tables.mutation_tasks"
-_STALE_REMOVER_COUNT_MAX = 8
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
 # Receives the current version and the table's snapshot, and returns their successors.
@@ -67,6 +66,7 @@ class TableMutations:
         parts: PartStore,
         retention: PartRetention,
         retirement: PartRetirement,
+        writers: PartWriters,
         engine: Engine,
     ) -> None:
         self._environment = environment
@@ -75,11 +75,7 @@ class TableMutations:
         self._retention = retention
         self._retirement = retirement
         self._engine = engine
-        # By table, condition and the snapshot id of a refusal. Only the immediate retry of a stale
-        # deletion reuses its parts, since a condition may depend on the time.
-        self._stale_removers: LruCache[tuple[str, str, str | None], RowRemover] = LruCache(
-            _STALE_REMOVER_COUNT_MAX
-        )
+        self._writers = writers
 
     async def list_loads(self, name: str) -> list[LoadInfo]:
         """Return the table's recent loads that have not been undone, newest first.
@@ -115,7 +111,22 @@ class TableMutations:
     ) -> TableChange:
         """Remove the rows of an append, or restore the contents that a load replaced."""
         user.require_role("admin")
-        remover = RowRemover(self._parts)
+        async with self._writers.open_change(
+            ("undo", name, load_id), expected_snapshot_id, partial(RowRemover, self._parts)
+        ) as change:
+            return await self._undo_load(user, name, load_id, expected_snapshot_id, outcome, change)
+
+    async def _undo_load(
+        self,
+        user: User,
+        name: str,
+        load_id: str,
+        expected_snapshot_id: str | None,
+        outcome: RequestOutcome,
+        change: Change[RowRemover],
+    ) -> TableChange:
+        remover = change.state
+        copies: dict[Part, Upload] = {}
 
         async def edit(version: CatalogVersion, base: Snapshot) -> tuple[CatalogVersion, Snapshot]:
             if all(load.load_id != load_id for load in base.loads):
@@ -141,7 +152,9 @@ class TableMutations:
             _check_restorable(version, base, original, is_deleted=False)
             parts = None
             with suppress(NotFoundError):
-                parts = await self._retirement.restore_parts(replaced.parts, version)
+                parts = await self._retirement.restore_parts(
+                    replaced.parts, version, change.writer, copies
+                )
             is_deleted = parts is None or set(await self._parts.select_undeleted(parts)) < set(
                 parts
             )
@@ -164,6 +177,7 @@ class TableMutations:
             outcome,
             load_id=load_id,
         )
+        change.snapshot = snapshot
         row_count = next(load.row_count for load in base.loads if load.load_id == load_id)
         return TableChange(snapshot.table, row_count)
 
@@ -202,10 +216,22 @@ class TableMutations:
     ) -> tuple[TableChange, int]:
         """Return the change and its catalog version. A purge continues in `delete_purged_parts`."""
         user.require_role("admin")
-        remover_key = name, request.where, request.expected_snapshot_id
-        remover = self._stale_removers.get(remover_key) or RowRemover(self._parts)
-        self._stale_removers.discard(remover_key)
-        checked_columns = None
+        async with self._writers.open_change(
+            ("deletion", name, request.where),
+            request.expected_snapshot_id,
+            partial(RowRemover, self._parts),
+        ) as change:
+            return await self._delete_rows(user, name, request, outcome, change)
+
+    async def _delete_rows(
+        self,
+        user: User,
+        name: str,
+        request: DeletionRequest,
+        outcome: RequestOutcome,
+        change: Change[RowRemover],
+    ) -> tuple[TableChange, int]:
+        remover, checked_columns = change.state, None
 
         async def remove_rows(base: Snapshot) -> Removal:
             nonlocal checked_columns
@@ -229,39 +255,39 @@ class TableMutations:
                 else (version, snapshot)
             )
 
-        # The parts are written before the change takes its turn, so that loads continue meanwhile.
-        # Only `edit` refuses: here, another copy of this request may have purged the parts.
-        with suppress(InvalidRequestError, NotFoundError, CorruptPartError, StaleRequestError):
+        async def prepare_removal() -> None:
             current = await self._catalog.read_current()
-            first_base = await self._read_table(current, name)
+            base = await self._read_table(current, name)
+            expected_id = request.expected_snapshot_id
             await check_expected_snapshot(
-                self._catalog,
-                current,
-                first_base.table.name,
-                request.expected_snapshot_id,
-                first_base,
+                self._catalog, current, base.table.name, expected_id, base
             )
             remover.set_version(current)
-            await remove_rows(first_base)
-        change_id = self._get_change_id("table_delete", user, request.request_id)
-        try:
-            base, snapshot, number = await self._commit(
-                user,
-                name,
-                "table_delete",
-                change_id,
-                edit,
-                request.expected_snapshot_id,
-                outcome,
-                where=request.where,
-                purge=request.purge,
-            )
-        except StaleRequestError as error:
-            retry_key = name, request.where, error.snapshot_id
-            self._stale_removers.put(retry_key, remover)
-            loop = asyncio.get_running_loop()
-            loop.call_later(RESERVATION_SECONDS, self._stale_removers.discard, retry_key)
-            raise
+            await remove_rows(base)
+
+        # The parts are written before the change takes its turn, so that loads continue meanwhile.
+        # Only `edit` refuses: here, another copy of this request may have purged the parts.
+        with suppress(
+            InvalidRequestError,
+            NotFoundError,
+            CorruptPartError,
+            StaleRequestError,
+            InsufficientStorageError,
+        ):
+            if not remover.has_outcomes:  # A retry must not let its reservation expire.
+                await prepare_removal()
+        base, snapshot, number = await self._commit(
+            user,
+            name,
+            "table_delete",
+            self._get_change_id("table_delete", user, request.request_id),
+            edit,
+            request.expected_snapshot_id,
+            outcome,
+            where=request.where,
+            purge=request.purge,
+        )
+        change.snapshot = snapshot
         return TableChange(snapshot.table, base.table.row_count - snapshot.table.row_count), number
 
     async def delete_purged_parts(self, catalog_version: int) -> tuple[TableInfo, PurgedHistory]:

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import AbstractContextManager
+from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 from blake3 import blake3
@@ -21,17 +22,21 @@ from consentry.model.errors import (
 from consentry.model.part_files import PartFile
 from consentry.runtime.cache import LruCache
 from consentry.runtime.environment import Environment
+from consentry.runtime.tasks import gather_or_cancel
 from consentry.tables.blobs import ReplicatedBlobStore
 from consentry.tables.bounds import decrypt_bounds, encrypt_bounds
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.records import (
     BLOB_GROUP,
     BLOB_PREFIX,
+    NEW_PART_GROUP,
+    NEW_PART_SUFFIX,
     PART_GROUP,
     PART_PREFIX,
     RETIRED_PREFIX,
     CatalogVersion,
     LiveBlob,
+    NewPart,
     Part,
     Retirement,
     Upload,
@@ -57,6 +62,18 @@ def is_purged(version: CatalogVersion, upload: Upload) -> bool:
         upload.catalog_version < purge.catalog_version and upload.table in (None, purge.table)
         for purge in version.purges
     )
+
+
+def get_new_part_key(part_id: str) -> str:
+    return PART_PREFIX + part_id + NEW_PART_SUFFIX
+
+
+@dataclass
+class PartWriter:
+    """Identifies one change. See `tables.writers`."""
+
+    writer_id: str
+    parts: dict[Part, None] = field(default_factory=dict)  # Neither committed nor deleted yet
 
 
 class PartStore:
@@ -99,7 +116,11 @@ class PartStore:
                 self._statistics.put(key, data, len(data) + _CACHE_ENTRY_BYTES)
 
     async def receive(
-        self, chunks: AsyncIterable[bytes], table: str | None, outcome: RequestOutcome
+        self,
+        chunks: AsyncIterable[bytes],
+        table: str | None,
+        outcome: RequestOutcome,
+        byte_count: int,
     ) -> Upload:
         hasher = blake3()
 
@@ -117,10 +138,15 @@ class PartStore:
 
         # All copies of the request have the version of the first, so a purge covers a late one too.
         catalog_version = await outcome.decide_checks(read_version, int)
-        return await self._create(write_file, table, catalog_version, StaleRequestError)
+        return await self._create(write_file, byte_count, table, catalog_version, None)
 
     async def merge(
-        self, parts: Sequence[Part], columns: tuple[Column, ...], table: str, catalog_version: int
+        self,
+        parts: Sequence[Part],
+        columns: tuple[Column, ...],
+        table: str,
+        catalog_version: int,
+        writer: PartWriter,
     ) -> Upload:
         files = await self._blobs.get_part_files([part.blob for part in parts])
 
@@ -130,12 +156,20 @@ class PartStore:
                 return await self._engine.run_task(f"{_TASK_MODULE}:merge_parts", arguments, str)
 
         inputs = tuple((part.blob.blob_id, part.row_count) for part in parts)
-        return await self._create(write_file, table, catalog_version, merge_inputs=inputs)
+        byte_count = sum(part.blob.byte_count for part in parts)
+        return await self._create(
+            write_file, byte_count, table, catalog_version, writer, merge_inputs=inputs
+        )
 
     async def copy_rows(
-        self, original: Upload, source: Part, row_offset: int, current: CatalogVersion | None
+        self,
+        original: Upload,
+        source: Part,
+        row_offset: int,
+        catalog_version: int,
+        writer: PartWriter | None,
     ) -> Upload:
-        """Write `original` again from `source`: temporarily, or for the successor of `current`."""
+        """Write `original` again from `source`. Without `writer`, the copy is temporary."""
 
         async def write_file(blob_id: str) -> str:
             files = await self._blobs.get_part_files([source.blob])
@@ -144,13 +178,18 @@ class PartStore:
             with self._blobs.repair_on_corruption(files):
                 return await self._engine.run_task(f"{_TASK_MODULE}:copy_rows", arguments, str)
 
-        table, number = original.table, original.catalog_version
         async with self._upkeep_slots:
-            if current is not None:
-                return await self._create(write_file, table, current.number)
             return await self._create(
-                write_file, table, number, StaleRequestError, is_temporary=True
+                write_file,
+                original.part.blob.byte_count,
+                original.table,
+                catalog_version,
+                writer,
+                is_temporary=writer is None,
             )
+
+    async def check_space(self, byte_count: int) -> None:
+        await self._blobs.check_space(byte_count)
 
     def repair_on_corruption(self, files: Sequence[PartFile]) -> AbstractContextManager[None]:
         return self._blobs.repair_on_corruption(files)
@@ -186,6 +225,7 @@ class PartStore:
         arguments: tuple[object, ...],
         table: str,
         catalog_version: int,
+        writer: PartWriter,
     ) -> tuple[Upload, list[int]]:
         """Create a part with the task `function(file, *arguments, output_path)`.
 
@@ -204,7 +244,9 @@ class PartStore:
             return checksum
 
         async with self._upkeep_slots:
-            return await self._create(write_file, table, catalog_version), results[0]
+            byte_count = part.blob.byte_count
+            upload = await self._create(write_file, byte_count, table, catalog_version, writer)
+        return upload, results[0]
 
     async def list_uploads(self) -> list[Upload]:
         """Return every undeleted part."""
@@ -249,15 +291,47 @@ class PartStore:
         key = CLOSED_PREFIX + PART_PREFIX + part.blob.blob_id
         await self._ledger.append([Record(key, b"", self._environment.get_time())])
 
+    async def delete_written(self, writer: PartWriter, parts: Sequence[Part]) -> None:
+        """Delete `parts`, which no proposal that may still be chosen names."""
+        for offset in range(0, len(parts), _READ_BATCH_SIZE):
+            batch = parts[offset : offset + _READ_BATCH_SIZE]
+            await gather_or_cancel(map(self.delete, batch))
+            self.close_new_parts([part.blob.blob_id for part in batch])
+            for part in batch:
+                writer.parts.pop(part, None)
+
+    def list_new_parts(self) -> list[NewPart]:
+        """Return the open records that the local replica has."""
+        return [decode_value(r, NewPart) for r in self._ledger.list_open_local(NEW_PART_GROUP)]
+
+    def close_new_parts(self, part_ids: Sequence[str]) -> None:
+        """Each part must be deleted, or be in a committed snapshot."""
+        now = self._environment.get_time()
+        keys = [CLOSED_PREFIX + get_new_part_key(part_id) for part_id in part_ids]
+        for offset in range(0, len(keys), _READ_BATCH_SIZE):
+            self._ledger.publish([Record(k, b"", now) for k in keys[offset:][:_READ_BATCH_SIZE]])
+
     async def _create(
+        self,
+        write_file: Callable[[str], Awaitable[str]],
+        estimated_bytes: int,
+        table: str | None,
+        catalog_version: int,
+        writer: PartWriter | None,
+        **fields: Any,
+    ) -> Upload:
+        """`write_file` returns the checksum of its bytes from before it wrote them."""
+        async with self._blobs.reserve_space(estimated_bytes):
+            return await self._write_part(write_file, table, catalog_version, writer, fields)
+
+    async def _write_part(
         self,
         write_file: Callable[[str], Awaitable[str]],
         table: str | None,
         catalog_version: int,
-        purge_error_type: type[UnavailableError | StaleRequestError] = UnavailableError,
-        **fields: Any,
+        writer: PartWriter | None,
+        fields: dict[str, Any],
     ) -> Upload:
-        """`write_file` returns the checksum of its bytes from before it wrote them."""
         blob_id = self._environment.create_id()
         path = self._blobs.get_path(blob_id)
         try:
@@ -284,19 +358,23 @@ class PartStore:
                 ),
                 **fields,
             )
-            await self._commit_upload(upload, purge_error_type)
+            await self._commit_upload(upload, writer)
         except BaseException:
             await asyncio.shield(self._blobs.discard(blob_id))  # This needs no majority.
             raise
         return upload
 
-    async def _commit_upload(
-        self, upload: Upload, purge_error_type: type[UnavailableError | StaleRequestError]
-    ) -> None:
-        key = PART_PREFIX + upload.part.blob.blob_id
+    async def _commit_upload(self, upload: Upload, writer: PartWriter | None) -> None:
+        part_id, time = upload.part.blob.blob_id, upload.uploaded_at
+        records = [Record(PART_PREFIX + part_id, encode(upload), time, PART_GROUP)]
+        if writer is not None:
+            writer.parts[upload.part] = None
+            value = encode(NewPart(part_id, self._environment.node.index, writer.writer_id))
+            records.append(Record(get_new_part_key(part_id), value, time, NEW_PART_GROUP))
+        purge_error_type = StaleRequestError if writer is None else UnavailableError
         # The record comes first, so that retention finds the blob after a crash. No load can name
         # the part before it is on a majority, because its random id is returned only afterwards.
-        await self._ledger.append([Record(key, encode(upload), upload.uploaded_at, PART_GROUP)])
+        await self._ledger.append(records)
         try:
             # A purge lists the parts after its commit, so it finds this one, or is found here.
             if is_purged(await self._catalog.read_current(), upload):

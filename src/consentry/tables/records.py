@@ -5,12 +5,13 @@
 | `blob/<blob>`     | `LiveBlob`; open until the blob is deleted                        |
 | `lost/<blob>`     | Empty; every node has once answered that it lacks the file        |
 | `part/<blob>`     | `Upload`; open until retention removes the part                   |
+| `part/<blob>/new` | `NewPart`; open until its change has committed or deleted it      |
 | `retired/<blob>`  | `Retirement`; no later catalog version adds the part              |
 | `snapshot/<id>`   | `Snapshot` or `SnapshotDelta`                                     |
 | `catalog/<n>`     | `CatalogVersion`; decided, then appended; topic `catalog`         |
 | `tick/<n>`        | `Tick`; decided at least an hour after tick n - 1                 |
 | `purge/<n>`       | Empty; open until the purge of catalog version n is complete      |
-| `contention/<id>` | Empty; a hint that a change was refused as stale repeatedly       |
+| `contention/<id>` | `Contention`; empty in release 0.6.0                              |
 | `event/<change>`  | The `EventRecord` of a version; also its idempotency record       |
 """
 
@@ -37,6 +38,8 @@ BLOB_GROUP = "blobs"
 LOST_BLOB_PREFIX = "lost/"
 PART_PREFIX = "part/"
 PART_GROUP = "parts"
+NEW_PART_SUFFIX = "/new"
+NEW_PART_GROUP = "new_parts"
 RETIRED_PREFIX = "retired/"
 SNAPSHOT_PREFIX = "snapshot/"
 TICK_PREFIX = "tick/"
@@ -72,6 +75,23 @@ class Upload(StoredValue, frozen=True):
     merge_inputs: tuple[tuple[str, int], ...] = ()  # Their blob ids and row counts, in order
     is_temporary: bool = False  # A copy of a retired part, which no snapshot names
     encrypted_statistics: bytes = b""  # With the bounds. See `tables.bounds`
+
+
+class NewPart(StoredValue, frozen=True):
+    """A change has written this part, and may not have committed it."""
+
+    part_id: str
+    node_index: int
+    writer_id: str
+
+
+class Contention(StoredValue, frozen=True):
+    """A hint that a change keeps losing to others, so that those that started later should wait."""
+
+    change_id: str = ""
+    start_time: float = 0.0
+    retry_snapshot_id: str | None = None  # If it was refused as stale: what its retry names
+    has_ended: bool = False
 
 
 class Retirement(StoredValue, frozen=True):

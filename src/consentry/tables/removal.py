@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from consentry.ir.plan import Column
 from consentry.runtime.tasks import gather_or_cancel
-from consentry.tables.parts import PartStore
+from consentry.tables.parts import PartStore, PartWriter
 from consentry.tables.records import CatalogVersion, LoadSpan, Part, Snapshot, Upload
 
 _TASK_MODULE = "tables.mutation_tasks"
@@ -34,11 +34,16 @@ class _PartOutcome:
 class RowRemover:
     """Serves one change. If another change wins, the parts that both snapshots have are reused."""
 
-    def __init__(self, parts: PartStore) -> None:
+    def __init__(self, parts: PartStore, writer: PartWriter) -> None:
         self._parts = parts
+        self._writer = writer
         self._catalog_version = 0
         self._match_counts: dict[Part, int] = {}
         self._outcomes: dict[tuple[Part, _Segments], _PartOutcome] = {}
+
+    @property
+    def has_outcomes(self) -> bool:
+        return bool(self._outcomes)
 
     def set_version(self, version: CatalogVersion) -> None:
         """Continue under `version`, and write the parts again that a purge may have deleted."""
@@ -77,28 +82,40 @@ class RowRemover:
             counts = await self._parts.scan(f"{module}:count_matches", parts, arguments, list[int])
             self._match_counts.update(zip(parts, counts, strict=True))
 
-        async def remove_from_part(part: Part, segments: _Segments) -> _PartOutcome:
+        async def remove_from_part(part: Part, segments: _Segments) -> None:
             lengths = tuple(segment.row_count for segment in segments)
-            if self._match_counts[part] in (0, part.row_count):
-                return _PartOutcome(lengths if self._match_counts[part] else ())
-            upload, counts = await self._parts.rewrite(
-                f"{module}:remove_matches",
-                part,
-                (*arguments, lengths),
-                snapshot.table.name,
-                self._catalog_version,
-            )
-            return _PartOutcome(counts, upload)
+            outcome = _PartOutcome(lengths if self._match_counts[part] else ())
+            if is_rewritten(part):
+                upload, counts = await self._parts.rewrite(
+                    f"{module}:remove_matches",
+                    part,
+                    (*arguments, lengths),
+                    snapshot.table.name,
+                    self._catalog_version,
+                    self._writer,
+                )
+                outcome = _PartOutcome(counts, upload)
+            self._outcomes[part, segments] = outcome
 
+        def is_rewritten(part: Part) -> bool:
+            return 0 < self._match_counts[part] < part.row_count
+
+        await self._delete_outdated_outcomes(snapshot)
         parts = [part for part in snapshot.parts if part not in self._match_counts]
         starts = range(0, len(parts), _PARTS_PER_COUNT)
         await gather_or_cancel(count_matches(parts[i : i + _PARTS_PER_COUNT]) for i in starts)
         keys = [key for key in _iter_segments(snapshot) if key not in self._outcomes]
-        outcomes = await gather_or_cancel(remove_from_part(*key) for key in keys)
-        self._outcomes.update(zip(keys, outcomes, strict=True))
+        if estimated_bytes := sum(
+            part.blob.byte_count * (part.row_count - self._match_counts[part]) // part.row_count
+            for part, _ in keys
+            if is_rewritten(part)
+        ):
+            await self._parts.check_space(estimated_bytes)
+        await gather_or_cancel(remove_from_part(*key) for key in keys)
         return self._combine_outcomes(snapshot)
 
     async def remove_load(self, snapshot: Snapshot, load_id: str) -> Removal:
+        await self._delete_outdated_outcomes(snapshot)
         for part, segments in _iter_segments(snapshot):
             counts = [item.row_count if item.load_id == load_id else 0 for item in segments]
             if (part, segments) in self._outcomes:
@@ -113,11 +130,19 @@ class RowRemover:
                     arguments,
                     snapshot.table.name,
                     self._catalog_version,
+                    self._writer,
                 )
             self._outcomes[part, segments] = _PartOutcome(counts if count else (), upload)
         removal = self._combine_outcomes(snapshot)
         loads = tuple(load for load in removal.loads if load.load_id != load_id)
         return Removal(removal.parts, loads, removal.uploads)
+
+    async def _delete_outdated_outcomes(self, snapshot: Snapshot) -> None:
+        """Only an attempt that has lost can have named their parts."""
+        keys = set(_iter_segments(snapshot))
+        outcomes = [self._outcomes.pop(key) for key in list(self._outcomes) if key not in keys]
+        parts = [outcome.upload.part for outcome in outcomes if outcome.upload]
+        await self._parts.delete_written(self._writer, parts)
 
     def _combine_outcomes(self, snapshot: Snapshot) -> Removal:
         parts, uploads = [], []

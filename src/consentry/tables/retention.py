@@ -143,9 +143,5 @@ class PartRetention:
         uploads = await self._parts.list_local_uploads()
         if all(upload.catalog_version < current.number for upload in uploads):
             return current
-
-        async def create_successor(current: CatalogVersion) -> CatalogVersion:
-            return replace(current, event=None)
-
-        await self._catalog.commit_change(self._environment.create_id(), create_successor)
+        await self._catalog.commit_empty_version()
         return await self._catalog.read_current()

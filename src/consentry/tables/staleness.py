@@ -22,7 +22,7 @@ async def check_expected_snapshot(
 ) -> None:
     """Raise `StaleRequestError` if the table `name` has changed since `expected_id`.
 
-    With `successor`, it may have gained columns, and appends whose rows `successor` keeps.
+    With `successor`, it may have gained columns, and appends or upserts whose rows that keeps.
     """
     if expected_id is None:
         return
@@ -45,6 +45,11 @@ async def check_expected_snapshot(
         kept_count = sum(load.row_count for load in successor.loads if load.load_id in later_ids)
         added_count = base.table.row_count - expected.table.row_count
         if base.removal_version == expected.removal_version and kept_count == added_count:
+            return
+        is_unedited = (base.edit_id or current_id) == (expected.edit_id or snapshot_id)
+        are_listed = len(later_ids) < len(base.loads)
+        later_count = sum(load.row_count for load in base.loads if load.load_id in later_ids)
+        if is_unedited and are_listed and kept_count == later_count:
             return
     raise StaleRequestError(
         f"table {name!r} has changed since snapshot {expected_id!r}, so this request had no effect",

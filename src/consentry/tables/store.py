@@ -2,8 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterable, Sequence
-from contextlib import AbstractContextManager, suppress
+from collections.abc import AsyncIterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from functools import partial
 from itertools import takewhile
 from typing import NoReturn
@@ -19,7 +19,7 @@ from consentry.contracts.table_rules import (
 )
 from consentry.ledger.interface import CATALOG_PREFIX, Ledger, Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
-from consentry.model.encoding import compute_digest
+from consentry.model.encoding import compute_digest, encode
 from consentry.model.errors import (
     ConflictError,
     ConsentryError,
@@ -38,13 +38,14 @@ from consentry.tables.key_indexes import KeyIndexes
 from consentry.tables.loads import Load
 from consentry.tables.mutations import TableMutations
 from consentry.tables.parts import PartStore
-from consentry.tables.records import CatalogVersion
+from consentry.tables.records import CatalogVersion, Snapshot, Upload
 from consentry.tables.repeated_loads import RepeatedLoads
 from consentry.tables.replica import LostBlobError
 from consentry.tables.retention import PartRetention
 from consentry.tables.retirement import PartRetirement
 from consentry.tables.staleness import check_expected_snapshot, get_snapshot_id
 from consentry.tables.ticks import Ticks
+from consentry.tables.writers import PartWriters
 from consentry.transport.interface import Transport
 from consentry.wire.records import EventRecord, get_sequence_number
 from consentry.wire.storage import TableInfo
@@ -81,9 +82,9 @@ class TableStore:
             environment, ledger, self._catalog, self._parts, self._retention, self._tasks
         )
         self._is_retirement_due = asyncio.Event()
-        self.upkeep = TableMutations(
-            environment, self._catalog, self._parts, self._retention, self._retirement, engine
-        )
+        services = environment, self._catalog, self._parts, self._retention, self._retirement
+        self._writers = PartWriters(*services, self._tasks)
+        self.upkeep = TableMutations(*services, self._writers, engine)
         self._indexes = KeyIndexes(
             environment, transport, blobs, engine, self.get_parts, self._tasks
         )
@@ -95,6 +96,7 @@ class TableStore:
         self._tasks.start(self.apply_retention())
         self._tasks.start_periodic(RETENTION_INTERVAL_SECONDS, self.apply_retention)
         self._tasks.start(self._retire_periodically())
+        self._tasks.start(self._writers.sweep_periodically())
         self._indexes.start()
         self._ledger.add_listener(CATALOG_PREFIX, self._handle_version)
 
@@ -162,8 +164,10 @@ class TableStore:
         start = sum(part.row_count > 0 for part in common_parts)
         return (await self.get_parts(earlier_id))[start:], (await self.get_parts(later_id))[start:]
 
-    def repair_on_corruption(self, parts: Sequence[PartFile]) -> AbstractContextManager[None]:
-        return self._blobs.repair_on_corruption(parts)
+    @contextmanager
+    def repair_on_corruption(self, parts: Sequence[PartFile]) -> Iterator[None]:
+        with self._blobs.repair_on_corruption(parts), self._retirement.retain_copies(parts):
+            yield
 
     async def upload_part(
         self,
@@ -176,8 +180,7 @@ class TableStore:
         """Validate a Parquet file, and return once a majority of nodes has synced it."""
         user.require_role(*LOADING_ROLES)
         name = None if table is None else normalize_table_name(table)
-        await self._blobs.check_space(byte_count)
-        part = (await self._parts.receive(chunks, name, outcome)).part
+        part = (await self._parts.receive(chunks, name, outcome, byte_count)).part
         return UploadedPart(part.blob.blob_id, part.row_count)
 
     async def discard_part(self, part_id: str) -> None:
@@ -219,12 +222,33 @@ class TableStore:
         }
         if request.complete_through:
             details["complete_through"] = request.complete_through.isoformat()
-        load = Load(
-            self._environment, self._catalog, self._parts, self._retention, name, request, uploads
-        )
         if request.mode == "upsert":
             details["key"] = sorted({column.lower() for column in request.key})
-            # The parts are written before the change takes its turn, so that appends continue.
+        services = self._environment, self._catalog, self._parts, self._retention
+        async with self._writers.open_change(
+            (name, encode(replace(request, expected_snapshot_id=None))),
+            request.expected_snapshot_id,
+            partial(Load, *services, name, request, uploads),
+        ) as change:
+            change.state.set_request(request)
+            change.snapshot = await self._commit_load(
+                user, name, request, uploads, details, change.state, outcome
+            )
+        return change.snapshot.table
+
+    async def _commit_load(
+        self,
+        user: User,
+        name: str,
+        request: LoadRequest,
+        uploads: Sequence[Upload],
+        details: dict[str, object],
+        load: Load,
+        outcome: RequestOutcome,
+    ) -> Snapshot:
+        # The parts are written before the change takes its turn, so that appends continue. A retry
+        # has them, and must not let its reservation expire.
+        if request.mode == "upsert" and not load.is_prepared:
             # Only `create_successor` refuses: this request may repeat one that has committed.
             with suppress(ConsentryError):
                 await load.prepare_base(await self._catalog.read_current())
@@ -249,7 +273,7 @@ class TableStore:
             other_ids,
             request.expected_snapshot_id,
         )
-        return (await self._catalog.read_snapshot(recorded["snapshot_id"])).table
+        return await self._catalog.read_snapshot(recorded["snapshot_id"])
 
     async def drop_table(
         self,

@@ -405,14 +405,9 @@ def test_appends_at_another_node_do_not_starve_a_deletion(simulate):
     simulate(run_scenario, node_count=3)
 
 
-EXCEEDS_BACKOFF = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="appends pause for only 20 seconds"
-)
-
-
 @pytest.mark.parametrize(
     ("delay_seconds", "timeout_seconds"),
-    [(1, 15), (3, 15), (18, 90), pytest.param(25, 125, marks=EXCEEDS_BACKOFF)],
+    [(1, 15), (3, 15), (18, 90), (25, 125), (100, 700)],
 )
 def test_appends_at_another_node_do_not_starve_a_slow_purge(
     simulate, delay_seconds, timeout_seconds

@@ -24,7 +24,8 @@ async def append_ids(machine, ids):
 
 async def delete_merged_parts(machines):
     await advance_time(machines, 3 / 24)
-    await machines[0].tables._retirement.delete_merged_parts()
+    for machine in machines:  # Each deletes its own temporary copies.
+        await machine.tables._retirement.delete_merged_parts()
     await asyncio.sleep(10)
 
 

@@ -35,6 +35,7 @@ from consentry.contracts.table_rules import (
     normalize_table_name,
 )
 from consentry.model.errors import (
+    ConflictError,
     ConsentryError,
     InsufficientStorageError,
     InvalidRequestError,
@@ -151,11 +152,11 @@ class TableMethods(ClientBase):
             )
             return await self._session.request("POST", path, TableInfo, body=request)
 
-        if mode == "append":
-            return await commit_load(None)
         try:
+            if mode == "append":
+                return await commit_load(None)
             return await self._change_table(name, commit_load, may_be_unlisted=True)
-        except InvalidRequestError:
+        except (ConflictError, InvalidRequestError):
             await self._discard_parts(part_ids)
             raise
 
