@@ -1,43 +1,47 @@
 """Converts and describes attachments. This module runs in engine workers."""
 
-import csv
+import logging
 import os
 from collections.abc import Iterable
+from contextlib import closing
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import duckdb
 import pyarrow
 from blake3 import blake3
 
-from consentry.contracts.table_rules import check_column_names
 from consentry.ir.columns import OWNER_COLUMN_NAME, Column
 from consentry.model.errors import InvalidRequestError
-from consentry.model.sql import deduplicate_names, quote_identifier, quote_literal
+from consentry.model.sql import deduplicate_names, quote_literal
 from consentry.streams.codec.segments import clear_null_slots
 from consentry.tables.parquet_tasks import describe_part
 from consentry.wire.attachments import FRAME_BYTES_MAX, FRAME_ROW_COUNT_MAX, FRAME_SALT_BYTES
 from consentry.wire.storage import PartDescription
 from consentry.workers import database
 
-_CSV_TYPES = ("BIGINT", "DATE", "TIMESTAMP")
+_LIMIT_MESSAGE = (
+    f"a frame has at most {FRAME_ROW_COUNT_MAX:,} rows and {FRAME_BYTES_MAX >> 20} MiB of values; "
+    "load more as a table"
+)
+_OPTIONS_HINT = "A frame has no load options: correct the file, or attach it as Parquet"
 
 
 def convert_frame(path: str, temporary_directory: str) -> tuple[PartDescription, str]:
     """Replace the Parquet or CSV file at `path` by a frame's file, and return that's checksum."""
     with open(path, "rb") as file:
         is_parquet = file.read(4) == b"PAR1"
-    with database.open_cursor() as cursor:
+    with TemporaryDirectory(dir=temporary_directory) as directory, database.open_cursor() as cursor:
         try:
             if is_parquet:
                 describe_part(path)  # Validates it
-                sql = f"FROM read_parquet({quote_literal(path)}, hive_partitioning = false)"
-            else:
-                sql = _format_csv_query(cursor, path)
+            paths = map(quote_literal, [path] if is_parquet else _convert_csv_file(path, directory))
+            sql = f"FROM read_parquet([{', '.join(paths)}], hive_partitioning = false)"
             columns = _describe_query(cursor, sql)
             database.set_lossless_export(True)
             reader = database.open_reader(cursor, sql, {})
             row_count, data = _encode_frame(reader.schema, reader)
-        except (duckdb.Error, pyarrow.ArrowException, OSError, csv.Error, UnicodeError) as error:
+        except (duckdb.Error, pyarrow.ArrowException, OSError, UnicodeError) as error:
             cause = str(error).splitlines()[0].replace(path, "frame")
             raise InvalidRequestError(f"cannot read the frame: {cause}") from None
     Path(path).write_bytes(data)
@@ -65,32 +69,26 @@ def _describe_query(cursor: database.Cursor, sql: str) -> tuple[Column, ...]:
     return tuple(Column(*row[:2]) for row in cursor.execute(f"DESCRIBE {sql}").fetchall())
 
 
-def _format_csv_query(cursor: database.Cursor, path: str) -> str:
-    """A column gets a type only if that spells every value as the file does."""
-    with open(path, encoding="utf-8-sig", newline="") as file:
-        if not (header := next(csv.reader(file), None)):
-            raise InvalidRequestError("cannot read the frame: expected Parquet, or a CSV header")
-    check_column_names(header)
-    columns = ", ".join(f"{quote_literal(name)}: 'VARCHAR'" for name in header)
-    source = (
-        f"read_csv({quote_literal(path)}, columns = {{{columns}}}, header = true, "
-        "auto_detect = false, quote = '\"', escape = '\"', hive_partitioning = false)"
-    )
-    items = []
-    for name in map(quote_identifier, header):
-        has_value = cursor.execute(
-            f"SELECT 1 FROM {source} WHERE {name} NOTNULL LIMIT 1"
-        ).fetchall()
-        types = (item for item in _CSV_TYPES if has_value and _has_type(cursor, source, name, item))
-        type_name = next(types, "VARCHAR")
-        items.append(f"{name}::{type_name} AS {name}")
-    return f"SELECT {', '.join(items)} FROM {source}"
+def _convert_csv_file(path: str, directory: str) -> list[str]:
+    """Write the file's rows as Parquet files, exactly as the client does for its own frames."""
+    from consentry.client.loading.options import ColumnMapping, CsvOptions
+    from consentry.client.loading.parts import iter_parts
 
-
-def _has_type(cursor: database.Cursor, source: str, name: str, type_name: str) -> bool:
-    """Most columns end the scan at their first row."""
-    test = f"TRY_CAST({name} AS {type_name})::VARCHAR IS DISTINCT FROM {name}"
-    return not cursor.execute(f"SELECT 1 FROM {source} WHERE {test} LIMIT 1").fetchall()
+    logging.getLogger("consentry.client").setLevel(logging.ERROR)  # Its warnings quote the file.
+    mapping, paths = ColumnMapping({}, (), {}), list[str]()
+    parts = iter_parts(Path(path), mapping, CsvOptions(), None, lambda _: None, directory)
+    try:
+        with closing(parts):
+            for part in parts:
+                if part.source_row_count > FRAME_ROW_COUNT_MAX:
+                    break
+                paths.append(f"{directory}/{len(paths)}.parquet")
+                Path(paths[-1]).write_bytes(part.data)
+            else:
+                return paths
+    except InvalidRequestError as error:
+        raise InvalidRequestError(f"cannot read the frame: {error}. {_OPTIONS_HINT}") from None
+    raise InvalidRequestError(_LIMIT_MESSAGE)
 
 
 def _encode_frame(
@@ -103,8 +101,5 @@ def _encode_frame(
             writer.write_batch(clear_null_slots(batch))
             row_count += batch.num_rows
             if row_count > FRAME_ROW_COUNT_MAX or sink.tell() > FRAME_BYTES_MAX:
-                raise InvalidRequestError(
-                    f"a frame has at most {FRAME_ROW_COUNT_MAX:,} rows and "
-                    f"{FRAME_BYTES_MAX >> 20} MiB of values; load more as a table"
-                )
+                raise InvalidRequestError(_LIMIT_MESSAGE)
     return row_count, memoryview(sink.getvalue()).cast("B")

@@ -168,7 +168,14 @@ def test_command_line_attaches_a_file_and_a_run(alliance, tmp_path):
 
 @pytest.mark.parametrize(
     "body",
-    [b"", b"PAR1 damaged", b"a,b\n1,2\n1,2,3\n", b"a,A\n1,2\n", b"_owner\n1\n", b"a\n\xff\xfe\n"],
+    [
+        b"",
+        b"PAR1 damaged",
+        b"a,b\n1,2\n1,2,3\n",
+        b"a,b\n1.23457E+22,2\n",
+        b"_owner\n1\n",
+        b"a\n\xff\xfe\n",
+    ],
 )
 def test_malformed_upload_is_refused_and_leaves_no_file(alliance, body):
     directory = Path(alliance.get_node("bank_05", 0).data_directory)

@@ -10,6 +10,9 @@ import pyarrow.parquet as pq
 import pytest
 
 from consentry import InvalidRequestError
+from consentry.client.attachments import _encode_frame
+from consentry.tables.frame_tasks import convert_frame
+from consentry.wire.attachments import FRAME_SALT_BYTES
 from tests.unit.loading.conversion import convert
 from tests.unit.loading.lake_tables import register_in_delta, register_in_iceberg
 
@@ -182,3 +185,29 @@ def test_csv_file_loads_alike_from_every_source(tmp_path, s3_endpoint, case):
     expected = convert_or_refuse(path)
     for source in (tmp_path, f"{tmp_path}/*.csv", upload_file(path)):
         assert convert_or_refuse(source) == expected
+
+
+def read_frame(directory, get_upload):
+    """Return the columns and rows that a node stores for an upload, or None if it is refused."""
+    try:
+        (path := directory / "upload").write_bytes(get_upload())
+        description, _ = convert_frame(str(path), str(directory))
+    except InvalidRequestError:
+        return None
+    return description.columns, pa.ipc.open_stream(path.read_bytes()[FRAME_SALT_BYTES:]).read_all()
+
+
+@pytest.mark.parametrize("case", CSV_CASES)
+def test_uploaded_csv_frame_equals_the_clients_frame_and_a_load(tmp_path, case):
+    (path := tmp_path / "a.csv").write_bytes(CSV_CASES[case])
+    frame = read_frame(tmp_path, path.read_bytes)
+    assert frame == read_frame(tmp_path, lambda: _encode_frame(path))
+    assert convert_or_refuse(path) == (frame and convert(frame[1]))
+    assert sorted(item.name for item in tmp_path.iterdir()) == ["a.csv", "upload"]
+
+
+def test_uploaded_parquet_frame_equals_the_clients_frame_or_is_refused(tmp_path, parquet_path):
+    expected = read_frame(tmp_path, lambda: _encode_frame(parquet_path))
+    assert expected is not None
+    assert read_frame(tmp_path, lambda: _encode_frame(parquet_path.parent)) == expected
+    assert read_frame(tmp_path, parquet_path.read_bytes) in (expected, None)
