@@ -230,3 +230,10 @@ def test_s3_key_with_an_empty_component_is_refused(s3_endpoint):
     put_objects({"slashes/a.csv": "n\n1\n", "slashes//b.csv": "n\n2\n"})
     with pytest.raises(InvalidRequestError, match=r"slashes//b\.csv: its key has an empty"):
         convert("s3://keys/slashes")
+
+
+@pytest.mark.xfail(strict=True, reason="JSON numbers are classified like a spreadsheet's cells")
+@pytest.mark.parametrize("number", ["1e3", "12E+2", "1.5e20"])
+def test_json_number_may_have_any_exponent(tmp_path, number):
+    write_files(tmp_path, {"a.jsonl": f'{{"x": {number}}}\n'})
+    assert float(convert(tmp_path)["x"][1][0]) == float(number)
