@@ -12,7 +12,7 @@ all open runs every 2 s, to find those without a driver. At 10,000 open runs a n
 |---|---|
 | A longer backoff | Only an officer's decision and some revocations send a hint, and hints can be lost. A new policy would take effect an hour late. Not built |
 | One version number per approver | Every decision would make all 9,500 runs ask again. Not built |
-| Each approver's node keeps a short list of changes per requester, in memory | Chosen. Closed reviews are listed by contract. A policy, a scope, a roster change, a restart or an overflow means "all" |
+| Each approver's node keeps a short list of changes per requester, in memory | Chosen. Closed and revoked reviews are listed by contract. A policy, a roster change, a restart or an overflow means "all" |
 
 A few runs poll as before. Past 60 polls at once or 2 a second, runs are suspended, and their node asks each
 approver for its changes every 2 s. Runs resume at 200 a second, those of analysts with few runs first. A

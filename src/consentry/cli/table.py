@@ -333,6 +333,9 @@ def _print_purge(change: "TableChange") -> None:
         ]
         print_table(["Contract", "Escrow", "Title", "Expires"], rows)
         print_line("An officer deletes a result by revoking its contract.")
+    if child_ids := [i.child_contract_id for i in change.stored_results if i.child_contract_id]:
+        print_line("That ends a standing contract. To delete only its listed results, revoke:")
+        print_line("\n".join(child_ids))
 
 
 @contextmanager

@@ -40,7 +40,7 @@ from consentry.model.errors import InvalidRequestError, NotFoundError
 from consentry.policy.document import Policy
 from consentry.policy.evaluation import evaluate_limits
 from consentry.policy.expressions import list_string_literals
-from consentry.protocol.approving import is_covered
+from consentry.protocol.approving import get_coverage_end, is_covered
 from consentry.runtime.tasks import wait_for_first
 from consentry.wire.consent import MEMBER_SCOPE_KINDS, Scope
 from consentry.wire.records import (
@@ -128,16 +128,19 @@ class Coverage:
             if await self._is_ended_by(contract_id, target)
         }
         covered_ids = {item.contract_id for items in families.values() for item in items}
+        if target.scope.kind == "contract":  # A result can outlast a step that it has read.
+            covered_ids.add(target.scope.name)
         for contract_id in await list_attaching_ids(self._resources, covered_ids):
             if contract_id in titles or contract_id in pending:
                 continue
-            if not await self._is_ended_by(contract_id, target):
+            contract = (await self._contracts.get_contract(contract_id)).contract
+            is_expired = get_coverage_end(contract) < self._resources.environment.get_time()
+            if is_expired or not await self._is_ended_by(contract_id, target):
                 continue
-            title = (await self._contracts.get_contract(contract_id)).contract.title
             if await read_decisions(self._resources.ledger, [contract_id]):
-                approved[contract_id] = title
+                approved[contract_id] = contract.title
             elif await anext(self.iter_pending(Scope("contract", contract_id)), None):
-                pending[contract_id] = title
+                pending[contract_id] = contract.title
         limit = _LISTED_CONTRACT_COUNT_MAX
         return RevocationPreview(
             len(approved),
