@@ -27,4 +27,8 @@ Appends of one row at a bank of three nodes on four shared cores, in three alter
 | Six clients at three nodes, one table: appends a second | 34, 37, 42 | 31, 41, 31 |
 | The same: slowest append, s | 0.34, 0.30, 0.27 | 0.43, 0.33, 0.46 |
 
+Eight large appends, a scattered upsert, a deletion and a replacement of a table of 3 million rows ran beside one and then four feeds of appends and
+upserts at the other nodes, once each. A node's parts peaked at 81 MiB both times, which was also their final size. The slowest feed request took 0.7 and 1.8 s.
+After a node was paused, the first append waited 1 s for its free space, and later ones did not.
+
 A node of 0.6.0 delays only its appends for a hint, for 2 s each time, and leaves its own lost parts.

@@ -14,7 +14,6 @@ from typing import Any, Generic, NoReturn, TypeVar
 from consentry.model.errors import (
     ConsentryError,
     InsufficientStorageError,
-    InvalidRequestError,
     StaleRequestError,
     UnavailableError,
 )
@@ -84,7 +83,7 @@ class PartWriters:
         except StaleRequestError as error:
             self._retain_for_retry(Change(change.writer, change.state), key, error)
             raise
-        except (InsufficientStorageError, InvalidRequestError):  # All copies have this outcome.
+        except InsufficientStorageError:  # No proposal of this or another copy can follow.
             await self._finish_change(change)
             raise
         except BaseException:  # Its proposal may still be chosen.
