@@ -73,6 +73,8 @@ class RequestApproval(Request[ApprovalReply], frozen=True):
     run_id: str
     slot: int | None  # None asks the requester's own member to allocate one
     parent_slot: Annotated[int, Meta(ge=0)] | None = None  # Of a child's standing contract
+    # For a standing contract: a Unix time through which the approver's tables must be complete
+    window_end: int | None = None
 
 
 class WithdrawReview(Request[None], frozen=True):

@@ -49,6 +49,7 @@ class ApprovalCollector:
         self._reviewers: dict[str, None] = {}  # Approvers that were left to an officer
         self._changed = asyncio.Event()
         self.parent_slot: int | None = None  # Of the standing contract, if the run has one
+        self.window_end: int | None = None  # See `RequestApproval`
 
     @property
     def slot(self) -> int:
@@ -98,7 +99,9 @@ class ApprovalCollector:
     ) -> None:
         resources = self._resources
         random = resources.environment.random
-        request = RequestApproval(entry.signed, self._run.run_id, slot, self.parent_slot)
+        request = RequestApproval(
+            entry.signed, self._run.run_id, slot, self.parent_slot, self.window_end
+        )
         retry_backoff = Backoff(random)
         poll_backoff = Backoff(random, 1.0, _POLL_INTERVAL_SECONDS_MAX)
         while True:

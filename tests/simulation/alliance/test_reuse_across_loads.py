@@ -62,6 +62,8 @@ async def run_window_after_first_declaration():
         world.storages[OWNERS[0]].complete_through = datetime.fromtimestamp(now + 100, UTC)
         await run
         assert analyst.status.state == "ready"
+        times = [item.complete_through for item in analyst.status.inputs if item.owner == OWNERS[0]]
+        world.require(None not in times, "P4", "a window has read an incomplete table")
 
 
 async def interrupt_buffered_comparison(interrupt, is_holder_silent):

@@ -26,6 +26,7 @@ GUARDED_ADDITIONS: dict[str, str] = {
     "struct consentry.tables.records.Upload.encrypted_statistics": "a scan computes unknown bounds",
     "struct consentry.tables.records.NewPart": "version 6 leaves such a part to retention",
     "struct consentry.tables.records.Contention": "version 6 ignores the value of a hint",
+    "NORMAL request RequestApproval.window_end": "version 6 makes the window's own contract wait",
 }
 
 FIELDS = [("name", str), ("state", Literal["a", "b"], "a"), ("count", int, 0)]

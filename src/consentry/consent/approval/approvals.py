@@ -215,7 +215,11 @@ class Approvals:
             if isinstance(derived, str):
                 return derived
             assessment = derived
-        if (reason := await self._apply_quota(entry, request.run_id, assessment)) is not None:
+        # The window's own contract follows, and counts toward the quotas.
+        is_window_check = entry.contract.is_parent and request.window_end is not None
+        if not (is_window_check and decision) and (
+            reason := await self._apply_quota(entry, request.run_id, assessment)
+        ):
             return reason
         if decision is not None:
             check_approved(member, decision)
@@ -248,6 +252,9 @@ class Approvals:
             check_approved(member, decision)
             self._contracts.cache_contract(entry)
         if entry.contract.is_parent:
+            end = request.window_end
+            if end and (reason := self._children.find_window_wait(entry, end, current_tables)):
+                return reason
             return _create_approval(entry, 0, SlotRecord(request.run_id, {}), decision)
         slot, pin = await self._pin_run(entry, request, tables)
         if entry.contract.reuse and set(pin.snapshots.values()) <= {

@@ -18,7 +18,6 @@ from consentry.policy.children import verify_child
 from consentry.protocol.approving import check_unrevoked, create_run_limit_error, get_guard_keys
 from consentry.runtime.shared_operation import SharedOperation
 from consentry.runtime.tasks import retry_while_unavailable
-from consentry.wire.contract import Contract
 from consentry.wire.records import SlotRecord, get_sequence_key, get_slot_key
 from consentry.wire.storage import TableInfo
 from consentry.wire.views import WaitReason
@@ -26,12 +25,6 @@ from consentry.wire.views import WaitReason
 # Ends the message of a refusal that every later run of the standing contract would get too.
 PARENT_REFUSAL_SUFFIX = " The standing contract has no further run."
 _WAITING_COUNT_MAX = 10_000  # Per requester. A run that is not notified still polls.
-
-
-def covers_window(contract: Contract, member: str, tables: Mapping[str, TableInfo]) -> bool:
-    """Return whether no table of `member` is declared incomplete for the window of `contract`."""
-    end = get_window_end(contract)
-    return end is None or _is_complete(end, contract.get_tables(member), tables)
 
 
 def _is_complete(end: float, names: Iterable[str], tables: Mapping[str, TableInfo]) -> bool:
@@ -85,15 +78,24 @@ class Children:
     def _find_wait_reason(
         self, entry: SignedContract, tables: Mapping[str, TableInfo]
     ) -> WaitReason | None:
-        """After `complete_through`, the requester is notified once the window is covered."""
-        if (get_window_end(entry.contract) or 0) > self._resources.environment.get_time():
+        end = get_window_end(entry.contract)
+        return None if end is None else self.find_window_wait(entry, end, tables)
+
+    def find_window_wait(
+        self, entry: SignedContract, end: float, tables: Mapping[str, TableInfo]
+    ) -> WaitReason | None:
+        """Return what the window up to `end` waits for. `entry` is its contract, or the parent.
+
+        After `complete_through`, the requester is notified once the window is covered.
+        """
+        if end > self._resources.environment.get_time():
             return "window"
-        if covers_window(entry.contract, self._resources.member, tables):
+        names = entry.contract.get_tables(self._resources.member)
+        if _is_complete(end, names, tables):
             return None
-        contract, waiting = entry.contract, self._waiting.setdefault(entry.contract.requester, {})
-        waiting.pop(entry.contract_id, None)
-        names = contract.get_tables(self._resources.member)
-        waiting[entry.contract_id] = get_window_end(contract) or 0, names
+        waiting = self._waiting.setdefault(entry.contract.requester, {})
+        other_end, _ = waiting.pop(entry.contract_id, (end, names))  # A parent has several.
+        waiting[entry.contract_id] = min(end, other_end), names
         if len(waiting) > _WAITING_COUNT_MAX:  # The run that has not asked for longest
             del waiting[next(iter(waiting))]
         return "complete_through"

@@ -258,7 +258,7 @@ MUTATIONS = {
             Edit(_VERIFY, "create_parameters(windows.get_values(end))", "child.parameters[1:]")
         ],
         window_has_not_ended=[
-            Edit(f"{_CHILDREN}._find_wait_reason", 'return "window"', "return None")
+            Edit(f"{_CHILDREN}.find_window_wait", 'return "window"', "return None")
         ],
         window_claimed_twice=[Edit(_CLAIM, "if parent.is_scheduled", "if False")],
         parent_slot_claimed_twice=[Edit(_CLAIM, "[get_slot_key(parent.contract_id, slot)]", "[]")],
