@@ -358,12 +358,13 @@ class Reviews:
 
     async def _close_expired_reviews(self) -> None:
         resources = self._resources
-        closures: list[Record] = [
-            resources.create_closure(record.key)
-            for record in resources.ledger.list_open_local(REVIEW_GROUP)
-            if await resources.confirmed_time.has_passed(
-                decode(record.value, ReviewRecord).expires_at
-            )
-        ]
-        if closures:
-            await resources.ledger.append(closures, is_urgent=False)
+        async for page in resources.ledger.iter_open_local(REVIEW_GROUP):
+            closures = [
+                resources.create_closure(record.key)
+                for record in page
+                if await resources.confirmed_time.has_passed(
+                    decode(record.value, ReviewRecord).expires_at
+                )
+            ]
+            if closures:
+                await resources.ledger.append(closures, is_urgent=False)
