@@ -96,6 +96,7 @@ async def purge_behind_attached_run(seed):
 async def widen_attached_run(seed):
     """Each contract asks for more than its attached run allows."""
     async with start_workload(seed) as workload:
+        workload.may_reject = False  # The origin's own condition sends it to review
         recipients = (REQUESTER, REVOKER)
         fields = {"recipients": recipients, "deliver": DeliveryTerms("account_id")}
         draft = workload.create_draft(conditions=Conditions(3), **fields)
