@@ -51,15 +51,11 @@ def _convert_array(name: str, value: Any, is_item: bool = False) -> Any:
         return [_convert_array(name, item, is_item=True) for item in value[: VALUE_COUNT_MAX + 1]]
     if not hasattr(value, "__array__"):
         return value
-    import pyarrow  # `tolist` would turn a datetime64 with nanoseconds into an integer.
+    from consentry.client.arrays import convert_to_python  # Imports Arrow, which is slow
 
     try:
-        if (shape := getattr(value, "shape", (0,))) == ():
-            return pyarrow.array(value.reshape(1))[0].as_py()
-        if len(shape) > 1:
-            raise ValueError(f"expected one dimension, got shape={shape}")
-        return pyarrow.array(value)[: VALUE_COUNT_MAX + 1].to_pylist()
-    except (ValueError, pyarrow.ArrowException) as error:
+        return convert_to_python(value)
+    except ValueError as error:
         raise InvalidContractError(f"parameters.{name}: {error}") from None
 
 

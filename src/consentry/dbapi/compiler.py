@@ -2,16 +2,20 @@
 
 import hashlib
 import re
-from decimal import Decimal
+from collections.abc import Iterable
 from typing import Any
 
-from sqlalchemy import types
+from sqlalchemy import exc, types
 from sqlalchemy.dialects.postgresql import base
-from sqlalchemy.sql.expression import TableClause
+from sqlalchemy.sql.expression import BindParameter, ColumnClause, TableClause
 
 from consentry.contracts.parameters import PARAMETER_NAME
+from consentry.dbapi import values
 from consentry.model.sql import quote_literal
 
+# A longer `IN` list gets no parameter per item, since a contract has at most 256 parameters.
+_ITEM_PARAMETER_COUNT_MAX = 32
+_ITEM_SUFFIX = "_99_99"  # The longest that SQLAlchemy appends to the name of such a list
 _DECIMAL_PATTERN = re.compile(r"DECIMAL\((\d+),(\d+)\)")
 _TYPES: dict[str, types.TypeEngine[Any]] = {
     "BOOLEAN": types.BOOLEAN(),
@@ -50,6 +54,13 @@ class TypeCompiler(base.PGTypeCompiler):
     def visit_FLOAT(self, type_: Any, **options: Any) -> str:
         return "DOUBLE"  # DuckDB's FLOAT has 32 bits.
 
+    def visit_NUMERIC(self, type_: Any, **options: Any) -> str:
+        if type_.precision is None:  # DuckDB would round to three decimals.
+            raise exc.CompileError("the cast needs a precision and a scale, as in Numeric(38, 10)")
+        return f"DECIMAL({type_.precision}, {type_.scale or 0})"
+
+    visit_DECIMAL = visit_NUMERIC
+
 
 class Preparer(base.PGIdentifierPreparer):
     def _requires_quotes(self, value: str) -> bool:
@@ -60,21 +71,142 @@ class Preparer(base.PGIdentifierPreparer):
         return item.schema or (self.dialect.default_schema_name if is_table else None)
 
 
+def _get_storage_type(type_: Any) -> Any:
+    return _get_storage_type(type_.impl) if isinstance(type_, types.TypeDecorator) else type_
+
+
 class Compiler(base.PGCompiler):
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        self._operand_types: dict[str, Any] = {}  # Of the left side of `IN`, by its list's key
+        self._unparenthesized_keys: set[str] = set()
+        self._parameter_names: dict[str, str] = {}  # By their lower case
+        super().__init__(*arguments, **options)
+
+    def visit_binary(self, binary: Any, *arguments: Any, **options: Any) -> Any:
+        if isinstance(binary.right, BindParameter) and binary.right.expanding:
+            self._operand_types[binary.right.key] = _get_storage_type(binary.left.type)
+        return super().visit_binary(binary, *arguments, **options)  # type: ignore[no-untyped-call]
+
     def visit_bindparam(self, bindparam: Any, **options: Any) -> Any:  # type: ignore[override]
-        """Write an `IN` list as literals, since one parameter per item would exceed the limit."""
-        if bindparam.expanding and not options.get("literal_binds"):
-            options["literal_execute"] = True
-        return super().visit_bindparam(bindparam, **options)  # type: ignore[no-untyped-call]
+        """Leave the parentheses of an `IN` list to its expansion, since `IN $items` has none."""
+        sql = super().visit_bindparam(bindparam, **options)  # type: ignore[no-untyped-call]
+        is_plain_list = re.fullmatch(r"\(__\[POSTCOMPILE_\w+\]\)", sql) is not None
+        is_wrapped = options.get("skip_bind_expression")
+        if is_plain_list and not is_wrapped and bindparam in self.post_compile_params:
+            self._unparenthesized_keys.add(bindparam.key)
+            return sql[1:-1]
+        return sql
+
+    def _literal_execute_expanding_parameter(  # type: ignore[override]
+        self, name: str, parameter: Any, items: Any, **options: Any
+    ) -> Any:
+        """Return the parameters and the SQL of an `IN` list, at each execution."""
+        expand: Any = super()._literal_execute_expanding_parameter
+        if parameter.key not in self._unparenthesized_keys:
+            bindings, sql = expand(name, parameter, items, **options)
+            return bindings, re.sub(r":(?=\w)", "$", sql) if bindings else sql
+        operand_type = self._operand_types.get(parameter.key, types.NullType())
+        item_types = getattr(parameter.type, "types", None)  # Of a tuple
+        if len(items) == 0:
+            bindings, sql = expand(name, parameter, [], **options)
+            return bindings, f"({sql})"
+        if item_types or (isinstance(items[0], tuple | list) and parameter.type._isnull):
+            return [], self._format_rows(parameter, items)
+        processor = parameter.type._cached_bind_processor(self.dialect)
+        converted = values.convert_items(
+            list(map(processor, items)) if processor else items, operand_type
+        )
+        is_short = len(items) <= _ITEM_PARAMETER_COUNT_MAX
+        # Only a parameter of its own takes the type of an operand that SQLAlchemy does not know.
+        prefers_list = not (is_short and isinstance(operand_type, types.NullType))
+        if prefers_list and not processor and values.is_list_parameter(converted, operand_type):
+            return [(name, converted)], f"${name}"
+        if is_short and all(map(values.is_parameter, converted)):
+            # SQLAlchemy applies `processor` to each binding.
+            bindings, _ = expand(name, parameter, items if processor else converted, **options)
+            return bindings, f"({', '.join(f'${key}' for key, _ in bindings)})"
+        return [], f"({', '.join(map(values.format_literal, converted))})"
+
+    def _format_rows(self, parameter: Any, rows: Any) -> str:
+        """Return the SQL of an `IN` list of tuples."""
+        item_types = getattr(parameter.type, "types", [types.NullType()] * len(rows[0]))
+        if any(len(row) != len(item_types) for row in rows):
+            raise exc.CompileError(f"each tuple of the IN list must have {len(item_types)} items")
+        columns = [
+            values.convert_items([self._process_value(item, type_) for item in column], type_)
+            for column, type_ in zip(zip(*rows, strict=True), item_types, strict=True)
+        ]
+        texts = (", ".join(map(values.format_literal, row)) for row in zip(*columns, strict=True))
+        return f"({', '.join(f'({text})' for text in texts)})"
+
+    def _process_value(self, value: Any, type_: Any) -> Any:
+        processor = type_._cached_bind_processor(self.dialect)
+        return processor(value) if processor else value
 
     def render_literal_value(self, value: Any, type_: Any) -> Any:
         """The literal of an `Integer` would truncate 2.5, and so match the rows that have 2."""
-        if isinstance(value, float | Decimal) and isinstance(type_, types.Integer):
-            type_ = types.Numeric()
-        return super().render_literal_value(value, type_)  # type: ignore[no-untyped-call]
+        method = getattr(type(type_), "process_literal_param", None)
+        if method not in (None, types.TypeDecorator.process_literal_param):
+            value, type_ = type_.process_literal_param(value, self.dialect), type_.impl
+        return values.format_literal(values.convert_value(self._process_value(value, type_)))
+
+    def visit_floordiv_binary(self, binary: Any, operator: Any, **options: Any) -> Any:
+        """DuckDB's `//` truncates integers. For decimals it is floating point, like `/`."""
+        operand_types = [_get_storage_type(item.type) for item in (binary.left, binary.right)]
+        left, right = (f"({self.process(item, **options)})" for item in (binary.left, binary.right))
+        if any(isinstance(item, types.Float) for item in operand_types):
+            return f"FLOOR({left} / {right})"
+        multiple = f"({left} - {left} % {right})"
+        quotient = f"{multiple} // {right}"
+        if not all(isinstance(item, types.Integer) for item in operand_types):
+            # The remainder of a rounded estimate is exact, and so small that its quotient is too.
+            estimate = f"CAST({quotient} AS BIGINT)"
+            remainder = f"({multiple} - CAST({estimate} AS DECIMAL(19, 0)) * {right})"
+            correction = f"CAST({remainder} // {right} AS BIGINT)"
+            quotient = f"{estimate} + {correction}"
+        is_rounded_up = f"{left} % {right} <> 0 AND ({left} < 0) <> ({right} < 0)"
+        return f"({quotient} - CASE WHEN {is_rounded_up} THEN 1 ELSE 0 END)"
+
+    def visit_cast(self, cast: Any, **options: Any) -> Any:
+        """A `Numeric` without a precision keeps every digit. DuckDB has no such type."""
+        target, source = _get_storage_type(cast.type), _get_storage_type(cast.clause.type)
+        is_decimal = isinstance(target, types.Numeric) and not isinstance(target, types.Float)
+        if not is_decimal or target.precision is not None or isinstance(source, types.String):
+            return super().visit_cast(cast, **options)  # type: ignore[no-untyped-call]
+        # The sum widens an integer to a decimal, and keeps any other number.
+        return f"(({self.process(cast.clause, **options)}) + CAST(0 AS DECIMAL(1, 0)))"
+
+    def visit_alias(self, alias: Any, *arguments: Any, **options: Any) -> Any:
+        sql = super().visit_alias(alias, *arguments, **options)  # type: ignore[no-untyped-call]
+        self._check_column_names(alias.c)
+        return sql
+
+    def visit_cte(self, cte: Any, *arguments: Any, **options: Any) -> Any:
+        sql = super().visit_cte(cte, *arguments, **options)
+        self._check_column_names(cte.c)
+        return sql
+
+    def order_by_clause(self, select: Any, **options: Any) -> Any:
+        """SQLAlchemy qualifies a table's column, but sorts a label or a union by its bare name."""
+        columns = list(select.selected_columns)
+        if hasattr(select, "selects") or not all(isinstance(c, ColumnClause) for c in columns):
+            self._check_column_names(columns)
+        return super().order_by_clause(select, **options)  # type: ignore[no-untyped-call]
+
+    def _check_column_names(self, columns: Iterable[Any]) -> None:
+        """Refuse names that differ only in case, since DuckDB would read one column for both."""
+        names: dict[str, str] = {}
+        for name in filter(None, (getattr(column, "name", None) for column in columns)):
+            name = self.truncated_names.get(("colident", name), name)  # If it is anonymous
+            if (other := names.setdefault(name.lower(), name)) != name:
+                raise exc.CompileError(
+                    f"the columns {other!r} and {name!r} differ only in case; use label() on one"
+                )
 
     def bindparam_string(self, name: str, **options: Any) -> str:  # type: ignore[override]
-        if not PARAMETER_NAME.fullmatch(name):
+        suffix = _ITEM_SUFFIX if options.get("expanding") else ""
+        is_unique = self._parameter_names.setdefault(name.lower(), name) == name
+        if not is_unique or not PARAMETER_NAME.fullmatch(name + suffix):
             options["escaped_from"] = name
             name = f"p{hashlib.sha256(name.encode()).hexdigest()[:16]}"
         return re.sub("^:", "$", super().bindparam_string(name, **options))

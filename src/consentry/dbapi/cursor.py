@@ -1,13 +1,18 @@
 """A cursor: submits one statement at a time, and holds its complete result."""
 
+import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from itertools import chain, islice
 from typing import TYPE_CHECKING, Any, NamedTuple, Self
 
 import pyarrow
+import pyarrow.compute
+from pyarrow import types
 
 from consentry.client.blocking import Run
+from consentry.client.frames import convert_to_polars
+from consentry.columnar.arrow_trees import iter_arrays
 from consentry.dbapi.errors import (
     DataError,
     InterfaceError,
@@ -27,6 +32,8 @@ Row = tuple[Any, ...]
 Parameters = Mapping[str, Any] | Sequence[Any] | None
 
 _CONVERTED_ROW_COUNT = 8192  # At a time
+_MICROSECONDS_PER_DAY = 86_400_000_000
+_INFINITE_TIMESTAMP = 2**63 - 1
 
 
 class ColumnDescription(NamedTuple):
@@ -47,6 +54,7 @@ class Cursor:
         self._table: pyarrow.Table | None = None
         self._rows: Iterator[Row] = iter(())
         self._is_closed = False
+        _register_with_polars()
 
     def __enter__(self) -> Self:
         return self
@@ -110,6 +118,12 @@ class Cursor:
         """Return the whole result, including the rows that were already fetched."""
         return self._get_table()
 
+    def _fetch_polars_frames(self, row_count: int | None = None) -> Iterable[Any]:
+        """Return the result for `polars.read_database`, in frames of `row_count` rows."""
+        with translate_errors():
+            frame = convert_to_polars(self._get_table())
+        return frame.iter_slices(row_count) if row_count else [frame]
+
     def setinputsizes(self, sizes: object) -> None:
         """Has no effect, as PEP 249 allows."""
 
@@ -131,6 +145,7 @@ class Cursor:
         columns = []
         for name, column in zip(batch.column_names, batch.columns, strict=True):
             try:
+                _check_times(column)
                 columns.append(column.to_pylist())
             except (OverflowError, ValueError) as error:
                 self._table = None  # A later fetch must not look like the end of the result.
@@ -139,6 +154,35 @@ class Cursor:
                     f"in the SQL, or use cursor.run.fetch_result(): {error}"
                 ) from error
         return zip(*columns, strict=True)
+
+
+def _register_with_polars() -> None:
+    """Polars infers an unlisted driver's struct types from 100 rows, and loses later values."""
+    if module := sys.modules.get("polars.io.database._arrow_registry"):
+        properties = {
+            "fetch_all": "_fetch_polars_frames",
+            "fetch_batches": "_fetch_polars_frames",
+            "exact_batch_size": True,
+            "repeat_batch_calls": False,
+            "minimum_version": None,
+        }
+        module.ARROW_DRIVER_REGISTRY.setdefault("consentry", [properties])
+
+
+def _check_times(column: pyarrow.Array) -> None:
+    """Raise `ValueError` for the times that `to_pylist` would silently change."""
+    for array in iter_arrays(column):
+        if types.is_union(array.type):
+            for index in range(array.type.num_fields):
+                _check_times(array.field(index))
+        elif types.is_time64(array.type):
+            microseconds = array.cast(pyarrow.time64("us")).cast("int64")  # Raises for nanoseconds
+            if pyarrow.compute.max(microseconds).as_py() == _MICROSECONDS_PER_DAY:
+                raise ValueError("a time is 24:00:00")
+        elif types.is_timestamp(array.type) and array.type.unit == "ns":
+            extremes = pyarrow.compute.min_max(array.cast("int64")).as_py().values()
+            if any(abs(value or 0) >= _INFINITE_TIMESTAMP for value in extremes):
+                raise ValueError("a timestamp is infinite")
 
 
 def _name_parameters(sql: str, parameters: Parameters) -> tuple[str, Mapping[str, Any]]:

@@ -22,13 +22,20 @@ __all__ = [
 ]
 
 
+def _format_type(arrow_type: pyarrow.DataType) -> str:
+    """Omit the field name of a list's items, with which Polars misreads the item type."""
+    if isinstance(arrow_type, pyarrow.ListType | pyarrow.LargeListType | pyarrow.FixedSizeListType):
+        return f"list<{_format_type(arrow_type.value_type)}>"
+    return str(arrow_type)
+
+
 class TypeCode(str):
     """The name of an Arrow type. Tools that show or map column types expect text."""
 
     arrow_type: pyarrow.DataType
 
     def __new__(cls, arrow_type: pyarrow.DataType) -> "TypeCode":
-        code = super().__new__(cls, arrow_type)
+        code = super().__new__(cls, _format_type(arrow_type))
         code.arrow_type = arrow_type
         return code
 

@@ -1,0 +1,292 @@
+"""Values of every type are exact or refused: as parameters, as list items and as results."""
+
+import datetime
+import math
+import uuid
+from decimal import Decimal
+from fractions import Fraction
+
+import numpy
+import pandas
+import polars
+import pyarrow
+import pytest
+import sqlalchemy
+from sqlalchemy import Numeric, bindparam, cast, func, select
+
+from consentry import dbapi
+from tests.support.alliances import create_policy
+
+MIDNIGHT, MORNING = datetime.datetime(2026, 1, 2), datetime.datetime(2026, 1, 2, 10, 30)
+NANOSECOND_TIME = pandas.Timestamp("2026-01-02 10:30:00.123456789")
+CARD = 6759649826438453011
+UUIDS = [str(uuid.UUID(int=index << 100 | 5)) for index in range(3)]
+COLUMNS = {
+    "id": [0, 1, 2],
+    "score": [7, 8, -7],
+    "card": [CARD, CARD + 1, -CARD],
+    "unsigned": pyarrow.array([2**64 - 1, 2**64 - 2, 3], pyarrow.uint64()),
+    "wide": pyarrow.array([CARD, CARD + 10, -CARD], pyarrow.decimal128(19, 0)),
+    "rate": pyarrow.array(map(Decimal, ["0.000420", "0.3", "-7.5"]), pyarrow.decimal128(12, 6)),
+    "ratio": [0.1, 0.30000000000000004, 1e-300],
+    "flag": [True, False, None],
+    "iban": ["007", "it's, $1 :x \\", "7"],
+    "day": [datetime.date(2026, 1, index) for index in (1, 2, 3)],
+    "booked_at": [MIDNIGHT, MORNING, MORNING.replace(microsecond=1)],
+    "seen_at": [item.replace(tzinfo=datetime.UTC) for item in (MIDNIGHT, MORNING)] + [None],
+    "clock": [datetime.time(9), datetime.time(9, 0, 0, 1), None],
+    "content": [b"\0'\\", b"\xff", b""],
+    "payment_id": UUIDS,
+}
+ROWS = pyarrow.table(COLUMNS).to_pylist()
+DIALECT_ERRORS = (sqlalchemy.exc.CompileError, sqlalchemy.exc.StatementError)
+
+
+@pytest.fixture(scope="module")
+def alliance(create_module_alliance):
+    alliance = create_module_alliance(bank_count=3, nodes_per_bank=1, policy=create_policy())
+    admin = alliance.connect("bank_01", "admin")
+    admin.load_table("events", pyarrow.table(COLUMNS), schema={"payment_id": "UUID"})
+    admin.load_table("numbers", pyarrow.table({"id": range(150)}))
+    return alliance
+
+
+@pytest.fixture(scope="module")
+def url(alliance):
+    return (
+        f"consentry://?profile={alliance.get_profile_path('bank_01')}&purpose=fraud&owners=bank_01"
+    )
+
+
+@pytest.fixture(scope="module")
+def connection(url):
+    engine = sqlalchemy.create_engine(url)
+    with engine.connect() as connection:
+        yield connection
+    engine.dispose()
+
+
+@pytest.fixture(scope="module")
+def driver(connection):
+    return connection.connection.dbapi_connection
+
+
+@pytest.fixture(scope="module")
+def columns(connection):
+    return sqlalchemy.Table("events", sqlalchemy.MetaData(), autoload_with=connection).columns
+
+
+def select_ids(connection, columns, condition):
+    return connection.scalars(select(columns.id).where(condition).order_by(columns.id)).all()
+
+
+@pytest.mark.parametrize("repeat_count", [1, 300])
+@pytest.mark.parametrize(
+    ("name", "items", "expected_ids"),
+    [
+        *((name, [ROWS[1][name]], [1]) for name in COLUMNS),
+        *((name, [ROWS[0][name], None], [0]) for name in COLUMNS),
+        ("booked_at", [datetime.date(2026, 1, 1), MORNING], [1]),
+        ("day", [datetime.date(2026, 1, 1), MORNING], [0]),
+        ("day", ["2026-01-03"], [2]),
+        ("score", list(numpy.array([7.5, 8.0], "float32")), [1]),
+        ("score", [8, numpy.float32(7.5)], [1]),
+        ("card", [CARD, 2.5], [0]),
+        ("card", [numpy.int64(CARD + 1)], [1]),
+        ("payment_id", [uuid.UUID(UUIDS[2])], [2]),
+    ],
+)
+def test_in_list_selects_equal_rows(connection, columns, name, items, expected_ids, repeat_count):
+    assert select_ids(connection, columns, columns[name].in_(items * repeat_count)) == expected_ids
+
+
+@pytest.mark.parametrize("repeat_count", [1, 300])
+@pytest.mark.parametrize(
+    ("name", "items"),
+    [("iban", ["007", 8]), ("booked_at", [MIDNIGHT, NANOSECOND_TIME]), ("ratio", [0.1, math.nan])],
+)
+def test_inexact_in_list_is_refused(connection, columns, name, items, repeat_count):
+    with pytest.raises(DIALECT_ERRORS):
+        select_ids(connection, columns, columns[name].in_(items * repeat_count))
+
+
+def test_other_forms_of_in(connection, columns):
+    class Lowercase(sqlalchemy.TypeDecorator):
+        impl, cache_ok = sqlalchemy.String, True
+
+        def process_bind_param(self, value, dialect):
+            return value.lower()
+
+    class Trimmed(sqlalchemy.TypeDecorator):
+        impl, cache_ok = sqlalchemy.String, True
+
+        def bind_expression(self, value):
+            return func.trim(value)
+
+    pairs = [(7.5, MIDNIGHT.date()), (8, MORNING)]
+    for condition, expected_ids in [
+        (sqlalchemy.tuple_(columns.score, columns.booked_at).in_(pairs), [1]),
+        (columns.flag.not_in([True]), [1]),
+        (columns.seen_at.not_in([ROWS[0]["seen_at"]]), [1]),
+        (columns.seen_at.not_in([]), [0, 1, 2]),
+        (columns.score.not_in([7, None]), []),
+        (columns.score == bindparam("x", 7.5, sqlalchemy.Integer, literal_execute=True), []),
+        (sqlalchemy.type_coerce(columns.iban, Lowercase).in_([ROWS[1]["iban"].upper()]), [1]),
+        (sqlalchemy.type_coerce(columns.iban, Trimmed).in_([" 7", " 007"]), [0, 2]),
+    ]:
+        assert select_ids(connection, columns, condition) == expected_ids
+
+
+@pytest.mark.parametrize("repeat_count", [1, 300])
+def test_in_list_of_a_tokenized_column_is_bound(alliance, url, columns, repeat_count):
+    text = sqlalchemy.text("SELECT id FROM alliance.events WHERE iban IN :ibans")
+    text, ibans = text.bindparams(bindparam("ibans", expanding=True)), ["7"] * repeat_count
+    with sqlalchemy.create_engine(f"{url}&tokenize=events.iban").connect() as connection:
+        assert connection.scalars(text, {"ibans": ibans}).all() == [2]
+        assert select_ids(connection, columns, columns.iban.in_(ibans)) == [2]
+    analyst = alliance.connect("bank_01")
+    draft = analyst.get_draft(analyst.list_runs(limit=1)[0].contract_id)
+    assert draft["parameters"] == {"iban_1": ibans}
+
+
+@pytest.mark.parametrize("is_typed", [True, False])
+@pytest.mark.parametrize("divisor", [10, -7, 10**10, Decimal("2.5")])
+@pytest.mark.parametrize("name", ["score", "card", "unsigned", "wide", "rate"])
+def test_floor_division_is_exact(connection, columns, name, divisor, is_typed):
+    dividend = columns[name] if is_typed else sqlalchemy.column(name)
+    quotients = connection.scalars(
+        select(dividend // divisor).order_by(columns.id).add_columns(columns.id)
+    )
+    assert quotients.all() == [Fraction(row[name]) // Fraction(divisor) for row in ROWS]
+
+
+@pytest.mark.parametrize("name", ["card", "unsigned", "wide", "rate", "ratio"])
+def test_cast_to_numeric_keeps_every_digit(connection, columns, name):
+    statement = select(cast(columns[name], Numeric)).order_by(columns.id)
+    assert connection.scalars(statement).all() == [row[name] for row in ROWS]
+
+
+def test_cast_of_text_to_numeric_needs_a_scale(connection, columns):
+    with pytest.raises(sqlalchemy.exc.CompileError, match="precision and a scale"):
+        connection.execute(select(cast(columns.iban, Numeric)))
+    statement = select(cast(columns.iban, Numeric(9, 4))).where(columns.id == 0)
+    assert connection.scalar(statement) == 7
+
+
+def test_names_that_differ_in_case_are_not_confused(connection, columns):
+    upper, lower = columns.id.label("Value"), columns.score.label("value")
+    pairs = select(upper, lower)
+    for statement in [
+        select(pairs.subquery()),
+        select(pairs.cte()),
+        pairs.order_by(lower),
+        pairs.union(pairs).order_by("value"),
+        select(select(func.max(columns.id), func.MAX(columns.score).label("MAX_1")).subquery()),
+    ]:
+        with pytest.raises(sqlalchemy.exc.CompileError, match="differ only in case"):
+            connection.execute(statement)
+    condition = (columns.id == bindparam("n", 1)) & (columns.score == bindparam("N", 8))
+    assert connection.execute(pairs.where(condition)).all() == [(1, 8)]
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "'09:30:00.000000001'::TIME_NS",
+        "[{'time': '09:30:00.000000001'::TIME_NS}]",
+        "MAP {1: '09:30:00.000000001'::TIME_NS}",
+        "union_value(time := '09:30:00.000000001'::TIME_NS)",
+        "'24:00:00'::TIME",
+        "'infinity'::TIMESTAMP_NS",
+        "'infinity'::TIMESTAMP",
+        "'-infinity'::DATE",
+    ],
+)
+def test_result_that_python_would_change_is_refused(driver, expression):
+    with pytest.raises(dbapi.DatabaseError):
+        driver.cursor().execute(f"SELECT {expression} FROM alliance.events").fetchall()
+
+
+def test_results_of_every_type_are_exact(driver):
+    assert driver.cursor().execute("FROM bank_01.events ORDER BY id").fetchall() == [
+        tuple(row.values()) for row in ROWS
+    ]
+
+
+@pytest.mark.parametrize("template", ["{}", "[{}]", "[[{}], []]", "array_value({})"])
+def test_polars_reads_every_type(driver, connection, template):
+    expressions = ", ".join(f"{template.format(name)} AS {name}" for name in COLUMNS)
+    sql = f"SELECT {expressions} FROM alliance.events e ORDER BY e.id"
+    expected = driver.cursor().execute(sql).fetchall()
+    for source in (driver, connection):
+        assert polars.read_database(sql, source).rows() == expected
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "CASE WHEN id > 120 THEN [[id::VARCHAR]] END",
+        "CASE WHEN id > 120 THEN [[id / 7]] ELSE [] END",
+        "{'n': CASE WHEN id > 120 THEN 18446744073709551615::UBIGINT ELSE 1 END}",
+        "{'n': CASE WHEN id > 120 THEN 1.5 END}",
+        "[CASE WHEN id > 120 THEN TIMESTAMPTZ '2026-01-01' END]",
+        "[{'n': CASE WHEN id > 120 THEN 'a' END}]",
+        "TIMESTAMP_NS '2026-01-02 10:30:00.123456789'",
+        "MAP {id: 'a'}",
+        "MAP {'a': id}",
+        "to_days(id::INTEGER)",
+    ],
+)
+def test_polars_reads_values_after_the_first_rows(driver, expression):
+    sql = f"SELECT {expression} AS value FROM alliance.numbers ORDER BY id"
+    expected = driver.cursor().execute(sql).run.fetch_polars()
+    assert polars.read_database(sql, driver).equals(expected)
+    frames = list(polars.read_database(sql, driver, iter_batches=True, batch_size=100))
+    assert (len(frames), polars.concat(frames).equals(expected)) == (2, True)
+
+
+@pytest.mark.xfail(strict=True, reason="Polars infers SQLAlchemy's struct types from 100 rows")
+def test_polars_reads_late_struct_fields_through_sqlalchemy(connection):
+    sql = "SELECT [{'n': CASE WHEN id > 120 THEN 'a' END}] FROM alliance.numbers ORDER BY id"
+    assert polars.read_database(sql, connection).row(-1) == ([{"n": "a"}],)
+
+
+@pytest.mark.parametrize(
+    ("array", "expected"),
+    [
+        (polars.Series([MORNING, None], dtype=polars.Datetime("ns")), [MORNING, None]),
+        (polars.Series(["a", None], dtype=polars.Categorical), ["a", None]),
+        (numpy.array([MORNING], "datetime64[10s]"), [MORNING]),
+        (numpy.datetime64(MORNING, "10s"), MORNING),
+        (numpy.ma.array([1, 2], mask=[False, True]), [1, None]),
+        (pandas.Series(["a", math.nan, pandas.NA], dtype=object), ["a", None, None]),
+        (pandas.Series([CARD, None], dtype="Int64", index=[9, 4]), [CARD, None]),
+        (pandas.Series([numpy.int64(CARD), 1], dtype=object), [CARD, 1]),
+        (pandas.Categorical(["b", None, "a"]), ["b", None, "a"]),
+        (pyarrow.chunked_array([[CARD], [None]]), [CARD, None]),
+    ],
+)
+def test_array_parameter_binds_its_values(driver, array, expected):
+    cursor = driver.cursor().execute("SELECT $items FROM alliance.events", {"items": array})
+    assert cursor.fetchone() == (expected,)
+
+
+@pytest.mark.parametrize(
+    "array",
+    [
+        polars.from_arrow(pyarrow.array([NANOSECOND_TIME], pyarrow.timestamp("ns"))),
+        pandas.Series([NANOSECOND_TIME]),
+        pandas.Series([MIDNIGHT.date(), MORNING]),
+        pandas.Series([MORNING, MORNING.replace(tzinfo=datetime.UTC)], dtype=object),
+        pandas.Series([1.5, True]),
+        pandas.period_range("2026-01", periods=2, freq="M"),
+        pandas.Categorical(pandas.period_range("2026-01", periods=2, freq="M")),
+        pyarrow.array(pandas.period_range("2026-01", periods=2, freq="M")),
+        numpy.array([MIDNIGHT.date(), MORNING]),
+        numpy.array(["a\0b"]),
+        pyarrow.array([1]).view(pyarrow.date64()),
+    ],
+)
+def test_array_parameter_that_would_change_is_refused(driver, array):
+    with pytest.raises(dbapi.ProgrammingError, match=r"parameters\.items|character"):
+        driver.cursor().execute("SELECT $items FROM alliance.events", {"items": array})
