@@ -57,11 +57,10 @@ def test_scam_case(open_console, tmp_path):
     page, terms = open_console("bank_01", "analyst"), {"escrows": ["bank_04"]}
     submit_draft(page, victims_sql, terms)
     (path := tmp_path / "victims.csv").write_bytes(download_file(page, "Download CSV").read_bytes())
-    terms["recipients"] = BANKS
-    payees_id = submit_draft(page, payees_sql, terms, attachments=[("victims", path)])
+    submit_draft(page, payees_sql, terms, attachments=[("victims", path)])
     payee_ids = set(read_result(page)["account_id"].to_pylist())
-    terms["deliver"] = {"partition_by": "bank"}
-    alerts_id = submit_draft(page, alerts_sql, terms, attachments=[("payees", payees_id)])
+    terms |= {"recipients": BANKS, "deliver": {"partition_by": "bank"}}
+    alerts_id = submit_draft(page, alerts_sql, terms, attachments=[("victims", path)])
     assert set(read_result(page)["bank"].to_pylist()) == {"bank_01"}
     rows = read_result(open_console("bank_02", "analyst", f"#/runs/{alerts_id}"))
     assert set(rows["bank"].to_pylist()) == {"bank_02"}
