@@ -4,11 +4,13 @@ import asyncio
 import socket
 import struct
 import weakref
-from typing import cast
+from collections.abc import Awaitable
+from typing import NoReturn, cast
 
 from aiohttp import web
 
 from consentry.runs.fetch import Fetch
+from consentry.runtime.tasks import ResultT, wait_for_first
 from consentry.streams.sockets import disconnect_socket
 
 _POLL_SECONDS_MIN = 0.02
@@ -33,17 +35,28 @@ class ClientConnection(web.RequestHandler):
         self._socket = transport.get_extra_info("socket")
         # The delivery service references a fetch until it is closed, usually by a receipt.
         self._fetches: weakref.WeakSet[Fetch] = weakref.WeakSet()
+        self._is_lost = asyncio.Event()
         super().connection_made(transport)
 
     def connection_lost(self, exception: BaseException | None) -> None:
         self.reset()
         super().connection_lost(exception)
+        self._is_lost.set()
         for fetch in list(self._fetches):
             fetch.end_response()
 
     @property
     def is_open(self) -> bool:
         return self._open_transport is not None
+
+    async def run_until_lost(self, operation: Awaitable[ResultT]) -> ResultT:
+        """Cancel `operation` if the client leaves, which repeats its request at another node."""
+
+        async def raise_when_lost() -> NoReturn:
+            await self._is_lost.wait()
+            raise ConnectionResetError
+
+        return await wait_for_first([operation, raise_when_lost()])
 
     def add_fetch(self, fetch: Fetch) -> None:
         self._fetches.add(fetch)

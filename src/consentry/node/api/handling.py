@@ -20,6 +20,7 @@ from consentry.model.conversion import convert_document, suggest_name
 from consentry.model.documents import DOCUMENT_BYTES_MAX, load_document
 from consentry.model.identity import User
 from consentry.node.api.authenticator import Authenticator, find_token_id
+from consentry.node.api.connection import ClientConnection
 from consentry.node.api.routing import JSON_MEDIA_TYPE, REQUEST_ID, Call, Route
 from consentry.node.context import NodeContext
 from consentry.node.metrics import Metrics
@@ -106,7 +107,10 @@ class RouteDispatcher:
         user = _ANONYMOUS if route.is_public else await self._authorize(route, request)
         self._open_request_counts[user.name] += 1
         try:
-            result = await self._call_handler(route, request, user)
+            call, connection = self._call_handler(route, request, user), request.protocol
+            assert isinstance(connection, ClientConnection)
+            # Any other handler runs to its end, since it may be between two writes.
+            result = await (connection.run_until_lost(call) if route.is_paged_listing else call)
         finally:
             self._open_request_counts[user.name] -= 1
         if isinstance(result, web.StreamResponse):

@@ -3,7 +3,7 @@
 import inspect
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Annotated, Any, TypeVar
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar, get_origin
 
 import msgspec
 from aiohttp import web
@@ -56,6 +56,10 @@ class Route:
     parameters: dict[str, inspect.Parameter]  # Path and query parameters
     body_type: Any  # None if the handler has no `body` parameter
     response_type: Any
+
+    @property
+    def is_paged_listing(self) -> bool:
+        return self.method == "GET" and get_origin(self.response_type) is Page
 
 
 class Router:
