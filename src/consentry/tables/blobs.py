@@ -224,7 +224,8 @@ class ReplicatedBlobStore:
     async def sweep(self) -> None:
         """Queue missing and unverified blobs for repair, and remove the files that are not live."""
         change_times = await self.replica.run_io(self.replica.files.list_change_times)
-        live_blobs = self._list_live_blobs()
+        pages = self._ledger.iter_open_local(BLOB_GROUP)
+        live_blobs = [decode_value(record, LiveBlob) async for page in pages for record in page]
         expired_blobs = []
         # Missing files are fetched before existing ones are hashed.
         for live in sorted(live_blobs, key=lambda live: live.blob.blob_id in change_times):

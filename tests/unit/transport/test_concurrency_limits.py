@@ -8,6 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from consentry.consent.approval.validity import PreviewApprovals, PreviewDeliveries
 from consentry.consent.invalidation.deletion_reports import ReportDeletion
 from consentry.consent.messages import DeleteDerivedData, ListDependencies, ListHoldings
 from consentry.model.errors import OverloadedError, UnavailableError
@@ -33,6 +34,8 @@ LIMITED_REQUESTS = [
     ListHoldings(None, 1, ("id",)),
     ListReceivedRuns("user", None, 1),
     ListReceivedRuns("user", None, 1, "text"),
+    PreviewDeliveries((("id", (), "escrow"),) * 2),
+    PreviewApprovals(("id",) * 2),
     ReportDeletion(()),
 ]
 # Besides these, urgent requests are never refused, and internal ones come from at most 5 nodes.
@@ -44,7 +47,7 @@ EXEMPTIONS = {
     "reads or writes a number of records that the request or the roster bounds": """
         AnnounceDocument CheckMajority ConfirmOutcome EndDelivery FindEvictions GetCatalog
         GetDocuments GetHoldId GetRevocationLists GetWitness ListFinishedRuns ProbeEscrow
-        RequestPermit ReturnPermits WithdrawReview PreviewDeliveries
+        RequestPermit ReturnPermits WithdrawReview
     """,
     "a repetition joins the running work": "ExecuteRun PrestartForkServer",
     "waits for a slot of the requester before it does any work": "ProposeAttempt RequestApproval",

@@ -38,7 +38,7 @@ from consentry.protocol.approving import (
 )
 from consentry.protocol.attaching import create_origin_error
 from consentry.protocol.issuing import check_escrow
-from consentry.transport.interface import Peer, Request
+from consentry.transport.interface import ConcurrencyLimit, Peer, Request
 from consentry.wire.api import PAGE_SIZE_MAX
 from consentry.wire.consent import MEMBER_SCOPE_KINDS, Scope
 from consentry.wire.contract import Conditions, Contract
@@ -62,12 +62,20 @@ class PreviewDeliveries(Request[dict[int, DeliveryPreview]], frozen=True):
     # Record each renewal, as a request for a permit would, so that every refusal is final (P4).
     is_final: bool = False
 
+    def get_concurrency_limit(self) -> ConcurrencyLimit | None:
+        """Listings of runs must not displace the status or the fetch of a single run."""
+        return ConcurrencyLimit("previews of listed runs", 16) if len(self.results) > 1 else None
+
 
 class PreviewApprovals(Request[dict[str, DeliveryPreview]], frozen=True):
     """Requester to approver. The reply has those of the contracts that can have no further run."""
 
     tag = "PreviewApprovals"
     contract_ids: Annotated[tuple[str, ...], Meta(max_length=PAGE_SIZE_MAX)]
+
+    def get_concurrency_limit(self) -> ConcurrencyLimit | None:
+        is_page = len(self.contract_ids) > 1
+        return ConcurrencyLimit("previews of listed schedules", 16) if is_page else None
 
 
 def list_usable_escrows(approvals: Iterable[DecisionRecord]) -> set[str]:
