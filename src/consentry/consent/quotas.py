@@ -1,31 +1,39 @@
 """Applies the policy's quotas to new runs. No safety property depends on them.
 
-A node counts what its own replica holds, so runs that reach several nodes at the same moment can
-exceed a limit. A member without quotas records and reads nothing.
+A node admits a run by what its own replica holds. A permit or a stream then needs a reservation at
+the member's quota node. A member without quotas records and reads nothing.
 """
 
 import asyncio
 from collections import defaultdict
+from contextlib import suppress
 from itertools import islice
+from typing import ClassVar
 
 from consentry.consent.approval.policies import Policies
 from consentry.consent.contracts import SignedContract
 from consentry.consent.notifications import notify_requester
 from consentry.consent.permits.open_permits import OpenPermitIndex
+from consentry.consent.quota_node import call_quota_node
+from consentry.consent.release_reservations import ReleaseReservations, Verdict
 from consentry.consent.resources.peers import PeerResources
 from consentry.consent.scopes import get_review_prefix
-from consentry.ledger.interface import CLOSED_PREFIX, Record
+from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import decode
 from consentry.model.errors import OverloadedError, RefusalReason, RefusedError
 from consentry.policy.quotas import Quota, find_quota
+from consentry.transport.interface import Peer, Request
+from consentry.wire.consent import Attempt
 from consentry.wire.contract import Contract
-from consentry.wire.records import AUDIT_TOPIC, ReleaseClosure, ReleaseRecord
+from consentry.wire.records import AUDIT_TOPIC, POLICY_PREFIX, ReleaseClosure, ReleaseRecord
 from consentry.wire.runs import get_requester
 from consentry.wire.views import WaitReason
 
 _ADMISSION_TOPIC = "quota"
 _RELEASE_PREFIX = "release/"
+_RELEASED_BYTES = "max_released_bytes_per_day"
 _PAGE_SIZE = 250
+_RESERVATION_WAIT_SECONDS = 1.0
 _PERMIT_SECONDS = 0.15
 _OFFER_SECONDS = 0.05
 _WAITING_COUNT_MAX = 10_000  # Per requester. A run that is not notified still polls.
@@ -35,8 +43,35 @@ class RunningQuotaError(OverloadedError):
     pass
 
 
+class ReserveRunningSlot(Request[bool], frozen=True):
+    """To the quota node. On success, it counts the permit `permit_key` before that is stored."""
+
+    tag = "ReserveRunningSlot"
+    is_internal: ClassVar[bool] = True
+    permit_key: str
+    attempt: Attempt
+    limit: int
+
+
+class ReserveStream(Request[Verdict], frozen=True):
+    """To the quota node, which counts `byte_count` until the stream's releases are closed."""
+
+    tag = "ReserveStream"
+    is_internal: ClassVar[bool] = True
+    run_id: str
+    stream_id: str
+    byte_count: float
+    limit: float
+
+
 def is_scheduled(contract: Contract) -> bool:
     return contract.parent.is_scheduled if contract.parent else contract.schedule is not None
+
+
+def find_local_quota(ledger: Ledger, policies: Policies, requester: str) -> Quota | None:
+    """A node that only sends streams or runs jobs may not have read the latest policy yet."""
+    current = policies.get_known_policy(ledger.get_last_local(POLICY_PREFIX))
+    return find_quota(current.policy.quotas, requester)
 
 
 def create_quota_error(member: str, requester: str, name: str, quota: Quota) -> RefusedError:
@@ -89,15 +124,20 @@ class Quotas:
         self._notifier: asyncio.Task[None] | None = None
         self._is_listening = False
         self._waiting_ids: defaultdict[str, dict[str, None]] = defaultdict(dict)  # By requester
+        self._streams: defaultdict[str, ReleaseReservations] = defaultdict(ReleaseReservations)
+        self._run_check_times: defaultdict[str, float] = defaultdict(float)  # By requester
+        self._stream_closed = asyncio.Event()
+
+    def start(self) -> None:
+        self._resources.transport.register(ReserveRunningSlot, self._handle_slot_reservation)
+        self._resources.transport.register(ReserveStream, self._handle_stream_reservation)
 
     async def admit_run(self, entry: SignedContract, run_id: str) -> WaitReason | None:
         """Count a run that is new to this member, or raise its refusal. A window only waits."""
         resources, requester = self._resources, entry.contract.requester
         if (quota := self._find_quota(requester)) is None:
             return None
-        if self._loading is None or (self._loading.done() and self._loading.exception()):
-            self._loading = resources.tasks.start(self._load_usage())
-        await asyncio.shield(self._loading)
+        await self._wait_for_usage()
         key, now = f"{_ADMISSION_TOPIC}/{requester}/{run_id}", resources.environment.get_time()
         if (
             self._proposals.has_key(requester, key)
@@ -107,7 +147,7 @@ class Quotas:
             return None
         sums = {
             "max_proposals_per_hour": self._proposals,
-            "max_released_bytes_per_day": self._released_bytes,
+            _RELEASED_BYTES: self._released_bytes,
         }
         for name, usage in sums.items():
             if usage.get_sum(requester, now) >= quota.get_limit(name):
@@ -122,6 +162,8 @@ class Quotas:
 
     def delay_run(self, entry: SignedContract, run_id: str) -> WaitReason | None:
         """Under `max_running`, a run waits before it asks for permits, and is notified in turn."""
+        if is_scheduled(entry.contract) and self._awaits_bytes(entry.contract.requester, run_id):
+            return "quota"
         waiting_ids = self._waiting_ids[entry.contract.requester]
         if self._count_free_slots(entry.contract.requester, run_id) > 0:
             return None
@@ -137,13 +179,86 @@ class Quotas:
         """
         await asyncio.sleep(_PERMIT_SECONDS)
 
-    def check_running_count(self, requester: str, run_id: str) -> None:
-        """The caller indexes the run's execution permit without yielding to the event loop."""
-        if self._count_free_slots(requester, run_id) <= 0:
+    def limits_running_count(self, requester: str) -> bool:
+        quota = self._find_quota(requester)
+        return quota is not None and quota.max_running is not None
+
+    def limits_released_bytes(self, requester: str) -> bool:
+        quota = self._find_quota(requester)
+        return quota is not None and quota.max_released_bytes_per_day is not None
+
+    async def reserve_running_slot(self, permit_key: str, attempt: Attempt) -> None:
+        """Call this before a permit is stored. Raises `RunningQuotaError` at `max_running`."""
+        requester = get_requester(attempt.run_id)
+        quota = self._find_quota(requester) if attempt.kind == "execution" else None
+        if quota is None or quota.max_running is None:
+            return
+        request = ReserveRunningSlot(permit_key, attempt, quota.max_running)
+        has_slot = self._count_free_slots(requester, attempt.run_id) > 0
+        if not (has_slot and await call_quota_node(self._resources, request)):
+            await self.wait_for_other_permits()
             raise RunningQuotaError(f"{requester} is at its quota of max_running")
 
+    async def reserve_stream(
+        self, contract: Contract, run_id: str, stream_id: str, byte_count: float
+    ) -> None:
+        """Wait while open streams may use up the daily bytes, and raise if they have."""
+        resources, requester, verdict = self._resources, contract.requester, "wait"
+        while verdict == "wait" and self.limits_released_bytes(requester):
+            quota = self._find_quota(requester)
+            assert quota is not None
+            request = ReserveStream(run_id, stream_id, byte_count, quota.get_limit(_RELEASED_BYTES))
+            if (verdict := await call_quota_node(resources, request)) == "exhausted":
+                if is_scheduled(contract):  # It then waits in `delay_run`.
+                    raise OverloadedError(f"{requester} is at its quota of {_RELEASED_BYTES}")
+                raise create_quota_error(resources.member, requester, _RELEASED_BYTES, quota)
+
+    def _handle_slot_reservation(self, peer: Peer, request: ReserveRunningSlot) -> bool:
+        run_id = request.attempt.run_id
+        running_ids = self._permits.list_running_ids(get_requester(run_id))
+        if run_id not in running_ids and len(running_ids) >= request.limit:
+            return False
+        if not self._permits.is_closed(request.permit_key):
+            self._permits.add_permit(request.permit_key, request.attempt)
+        return True
+
+    async def _handle_stream_reservation(self, peer: Peer, request: ReserveStream) -> Verdict:
+        await self._wait_for_usage()
+        requester, get_time = get_requester(request.run_id), asyncio.get_running_loop().time
+        streams, deadline = self._streams[requester], get_time() + _RESERVATION_WAIT_SECONDS
+        if get_time() - self._run_check_times[requester] >= _RESERVATION_WAIT_SECONDS:
+            self._run_check_times[requester] = get_time()
+            streams.forget_ended_runs(self._permits.list_running_ids(requester), get_time())
+        with suppress(TimeoutError):
+            async with asyncio.timeout_at(deadline):
+                while True:
+                    verdict = streams.reserve_stream(
+                        request.run_id,
+                        request.stream_id,
+                        request.byte_count,
+                        self._get_released_bytes(requester),
+                        request.limit,
+                        get_time(),
+                    )
+                    if verdict != "wait":
+                        return verdict
+                    await self._stream_closed.wait()
+        return "wait"
+
+    def _get_released_bytes(self, requester: str) -> int:
+        return self._released_bytes.get_sum(requester, self._resources.environment.get_time())
+
+    def _awaits_bytes(self, requester: str, run_id: str) -> bool:
+        """Return whether an admitted run would get no stream, since others have used the bytes."""
+        quota = self._find_quota(requester)
+        return (
+            quota is not None
+            and self._get_released_bytes(requester) >= quota.get_limit(_RELEASED_BYTES)
+            and run_id not in self._permits.list_running_ids(requester)
+        )
+
     def _find_quota(self, requester: str) -> Quota | None:
-        return find_quota(self._policies.get_known_policy().policy.quotas, requester)
+        return find_local_quota(self._resources.ledger, self._policies, requester)
 
     def _count_free_slots(self, requester: str, run_id: str = "") -> int:
         quota = self._find_quota(requester)
@@ -151,6 +266,11 @@ class Quotas:
             return _WAITING_COUNT_MAX
         run_ids = self._permits.list_running_ids(requester)
         return 1 if run_id in run_ids else quota.max_running - len(run_ids)
+
+    async def _wait_for_usage(self) -> None:
+        if self._loading is None or (self._loading.done() and self._loading.exception()):
+            self._loading = self._resources.tasks.start(self._load_usage())
+        await asyncio.shield(self._loading)
 
     async def _load_usage(self) -> None:
         """Follow new records, and read the earlier ones, also from before the policy had quotas."""
@@ -186,8 +306,12 @@ class Quotas:
     def _add_release(self, record: Record, closure: Record) -> None:
         release = decode(record.value, ReleaseRecord)
         if release.kind == "release":
+            requester = get_requester(release.run_id)
             byte_count = decode(closure.value, ReleaseClosure).byte_count
-            self._released_bytes.add_amount(get_requester(release.run_id), closure, byte_count)
+            self._released_bytes.add_amount(requester, closure, byte_count)
+            self._streams[requester].close_stream(release.stream_id or "")
+            self._stream_closed.set()
+            self._stream_closed.clear()  # The current waiters still wake.
 
     def _start_notifications(self, _: Record) -> None:
         if any(self._waiting_ids.values()) and (self._notifier is None or self._notifier.done()):

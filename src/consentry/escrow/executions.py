@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from consentry.consent.approval.policies import Policies
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.permits.attempts import MemberUnavailableError
-from consentry.consent.quotas import create_quota_error, is_scheduled
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources.peers import PeerResources
 from consentry.escrow.attempts import AttemptStoppedError
@@ -32,9 +31,9 @@ from consentry.escrow.messages import (
     ReportWait,
     create_probe,
 )
-from consentry.escrow.store.hosted import HostedObjects
 from consentry.escrow.store.reuse import Reuse
 from consentry.escrow.store.saved_steps import SavedSteps
+from consentry.escrow.store.storage_quota import StorageQuota
 from consentry.escrow.waits import PHASE_REASONS, get_wait_reason
 from consentry.model.errors import (
     NotFoundError,
@@ -44,15 +43,13 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import NodeId
-from consentry.policy.document import Policy, matches_member
-from consentry.policy.quotas import find_quota
+from consentry.policy.document import matches_member
 from consentry.protocol.issuing import check_members
 from consentry.runtime.task_index import TaskIndex
 from consentry.runtime.tasks import wait_for_first
 from consentry.runtime.timings import Stopwatch
 from consentry.transport.hedging import hedge, wait_until_unreachable
 from consentry.transport.interface import Peer
-from consentry.wire.contract import Contract
 
 _DATA_DEPENDENT_REASONS = (RefusalReason.EXECUTION_FAILED, RefusalReason.POSTCONDITION_FAILED)
 _REPORT_INTERVAL_SECONDS = 0.5
@@ -71,7 +68,7 @@ class Executions:
         cancellations: Cancellations,
         jobs: Jobs,
         saved_steps: SavedSteps,
-        hosted: HostedObjects,
+        storage_quota: StorageQuota,
     ) -> None:
         self._resources = resources
         self._contracts = contracts
@@ -79,7 +76,7 @@ class Executions:
         self._cancellations = cancellations
         self._jobs = jobs
         self._saved_steps = saved_steps
-        self._hosted = hosted
+        self._storage_quota = storage_quota
         self._requests = TaskIndex[ExecutionReply](resources.tasks)
         # These wait for no other request of the run, so any node may wait for them.
         self._local_jobs = TaskIndex[ExecutionReply](resources.tasks)
@@ -127,19 +124,6 @@ class Executions:
         )
         return reuse.labels if reuse and is_usable else ()
 
-    async def _has_storage(self, contract: Contract, policy: Policy) -> bool:
-        """At `max_stored_bytes`, return False for a schedule's window, and refuse any other run."""
-        requester, name = contract.requester, "max_stored_bytes"
-        if (
-            quota := find_quota(policy.quotas, requester)
-        ) is None or quota.max_stored_bytes is None:
-            return True
-        if await self._hosted.is_below_limit(requester, quota.get_limit(name)):
-            return True
-        if is_scheduled(contract):
-            return False
-        raise create_quota_error(self._resources.member, requester, name, quota)
-
     async def _route_job(self, entry: SignedContract, request: ExecuteRun) -> ExecutionReply:
         """Run the job here, or on the node that holds all pieces of its saved steps."""
         resources, contract = self._resources, entry.contract
@@ -157,7 +141,7 @@ class Executions:
                     member,
                     f"{member} does not host jobs of {contract.requester}. List another escrow.",
                 )
-            if not await self._has_storage(contract, policy):
+            if not await self._storage_quota.admit_run(contract, request.run_id, policy):
                 await asyncio.sleep(_QUOTA_DELAY_SECONDS)
                 return ExecutionReply(None, (member,), "quota")
             roster = resources.environment.roster

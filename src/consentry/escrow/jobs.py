@@ -1,5 +1,6 @@
 """Builds, verifies and executes the task graph of a run, and stores its result."""
 
+import asyncio
 import dataclasses
 import logging
 from collections.abc import Awaitable, Callable, Mapping, Sequence
@@ -31,6 +32,7 @@ from consentry.escrow.store.reuse import Reuse
 from consentry.escrow.store.saved_steps import SavedSteps
 from consentry.escrow.store.step_access import StepAccess
 from consentry.escrow.store.step_pieces import StepPieces
+from consentry.escrow.store.storage_quota import StorageQuota
 from consentry.escrow.task_jobs import create_job
 from consentry.ir.graph import Load, TaskGraph
 from consentry.ir.passes import Pass
@@ -73,6 +75,7 @@ class Jobs:
         saved_steps: SavedSteps,
         pieces: StepPieces,
         store: ObjectStore,
+        storage_quota: StorageQuota,
     ) -> None:
         self._resources = resources
         self._contracts = contracts
@@ -83,6 +86,7 @@ class Jobs:
         self._saved_steps = saved_steps
         self._pieces = pieces
         self._store = store
+        self._storage_quota = storage_quota
 
     async def compute_result(
         self, entry: SignedContract, request: ExecuteRun, reuse: Reuse | None, history: RunHistory
@@ -241,7 +245,9 @@ class Jobs:
         reservation.release()
         try:
             self._check_retention(reuse)  # The job may have waited for a worker.
-        except StepUnavailableError:
+            run_id = execution.held.attempt.run_id
+            await self._storage_quota.reserve_result(contract, run_id, output.result)
+        except (ConsentryError, asyncio.CancelledError):
             self._start_cleanup(partial(self._resources.blobs.delete, output.result))
             raise
         enter_phase("store")

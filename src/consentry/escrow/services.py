@@ -14,13 +14,13 @@ from consentry.escrow.jobs import Jobs
 from consentry.escrow.load_reports import LoadReports
 from consentry.escrow.results import ResultSender
 from consentry.escrow.stages.sessions import Sessions
-from consentry.escrow.store.hosted import HostedObjects
 from consentry.escrow.store.object_store import ObjectStore
 from consentry.escrow.store.objects import RETAINED_GROUP, SAVED_STEP_GROUP
 from consentry.escrow.store.requests import StoreRequests
 from consentry.escrow.store.retained_inputs import RetainedInputs
 from consentry.escrow.store.saved_steps import SavedSteps
 from consentry.escrow.store.step_pieces import StepPieces
+from consentry.escrow.store.storage_quota import StorageQuota
 
 
 def start_escrow(
@@ -40,8 +40,18 @@ def start_escrow(
     runner = AttemptRunner(resources, contracts, attempts, RetainedInputs(resources, store, pieces))
     saved_steps = SavedSteps(resources, contracts.plans, store)
     sessions = Sessions(resources, contracts, attempts, admission, cancellations, runner, pieces)
+    storage_quota = StorageQuota(resources, policies, store)
     jobs = Jobs(
-        resources, contracts, admission, runner, key_sender, sessions, saved_steps, pieces, store
+        resources,
+        contracts,
+        admission,
+        runner,
+        key_sender,
+        sessions,
+        saved_steps,
+        pieces,
+        store,
+        storage_quota,
     )
     executions = Executions(
         resources,
@@ -50,7 +60,7 @@ def start_escrow(
         cancellations,
         jobs,
         saved_steps,
-        HostedObjects(resources, store),
+        storage_quota,
     )
     executions.start()
     LoadReports(resources, policies, admission, executions, saved_steps).start()
@@ -59,5 +69,6 @@ def start_escrow(
     ResultSender(resources, attempts, releases).start()
     pieces.start()
     store.start()
+    storage_quota.start()
     StoreRequests(resources, store).start()
     return store

@@ -22,6 +22,7 @@ PHASE_REASONS: dict[Phase, WaitReason] = {
 }
 # A failed connection has only a text, which is partly OpenSSL's.
 _TEXT_REASONS: dict[str, WaitReason] = {
+    "is at its quota of": "quota",
     "protocol version": "version",
     "not in the roster": "roster",
     "unknown ca": "roster",

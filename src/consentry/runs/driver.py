@@ -429,7 +429,10 @@ class Driver:
             try:
                 reply = await transport.call(node, request, EXECUTION_TIMEOUT_SECONDS)
             except RefusedError as error:
-                if error.reason not in _DECLINING_REASONS:
+                is_of_owner = (
+                    error.reason is RefusalReason.QUOTA_EXCEEDED and error.member != escrow
+                )
+                if error.reason not in _DECLINING_REASONS or is_of_owner:
                     raise
                 self._declined_escrows[escrow] = error
                 raise UnavailableError(str(error)) from None

@@ -118,9 +118,10 @@ def test_index_has_each_result_after_a_restart_and_none_after_its_expiry():
             assert await list_sizes(machine) == list(range(1599, 999, -1))
             await asyncio.sleep(expires_at + 0.1 - machine.environment.get_time())
             assert await list_sizes(machine) == []
-            assert await machine.process.run(machine.services.hosted.is_below_limit, REQUESTER, 999)
+            await apply_quota(workload, ESCROW, max_stored_bytes="999")
+            assert (await workload.run_analysis(workload.create_draft(), 0)).status.state == "ready"
             await asyncio.sleep(130)
-            assert machine.ledger.count_open_local(RESULT_GROUP) == 1
+            assert machine.ledger.count_open_local(RESULT_GROUP) == 2
 
     run_simulation(run_scenario())
 

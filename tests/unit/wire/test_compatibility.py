@@ -27,6 +27,11 @@ GUARDED_ADDITIONS: dict[str, str] = {
     "struct consentry.tables.records.NewPart": "version 6 leaves such a part to retention",
     "struct consentry.tables.records.Contention": "version 6 ignores the value of a hint",
     "NORMAL request RequestApproval.window_end": "version 6 makes the window's own contract wait",
+    **{
+        f"NORMAL {kind} {tag}": "a node of version 6 does not serve it, so the next one is called"
+        for kind in ("request", "response")
+        for tag in ("ReserveRunningSlot", "ReserveStorage", "ReserveStream")
+    },
 }
 
 FIELDS = [("name", str), ("state", Literal["a", "b"], "a"), ("count", int, 0)]

@@ -71,6 +71,7 @@ class Permits:
         self._quotas = quotas
 
     def start(self) -> None:
+        self._quotas.start()
         self._resources.transport.register(RequestPermit, self.grant_permit)
         self._resources.transport.register(ReturnPermits, self._accept_returns)
 
@@ -143,11 +144,9 @@ class Permits:
                     raise
                 continue
             if write is None or write.guarded != guarded:
-                try:
-                    write = self._start_append(entry, guarded)
-                except RunningQuotaError:
-                    await self._quotas.wait_for_other_permits()
-                    raise
+                key = get_permit_key(attempt.attempt_id, guarded.variant)
+                await self._quotas.reserve_running_slot(key, attempt)
+                write = self._start_append(entry, guarded)
             if not (refusals := await write.refusals):
                 break
             if CLOSED_PREFIX + get_permit_key(permit.attempt_id, permit.variant) in refusals:
@@ -174,6 +173,8 @@ class Permits:
         snapshot_ids: Iterable[str],
     ) -> PermitWrite:
         """Start the append that `grant_permit` needs if `decision` and the pin become final."""
+        if self._quotas.limits_running_count(entry.contract.requester):
+            raise RunningQuotaError("the permit needs a reservation under max_running first")
         roster = self._resources.environment.roster
         guarded = guard_permit(attempt, [decision], decision.policy_version, roster, snapshot_ids)
         return self._start_append(entry, guarded)
@@ -193,8 +194,6 @@ class Permits:
 
     def _start_append(self, entry: SignedContract, guarded: GuardedPermit) -> PermitWrite:
         resources, attempt = self._resources, guarded.record.attempt
-        if attempt.kind == "execution":
-            self._quotas.check_running_count(entry.contract.requester, attempt.run_id)
         key = get_permit_key(attempt.attempt_id, guarded.variant)
         record = resources.create_record(
             key, guarded.record, group=PERMIT_GROUP, topic=AUDIT_TOPIC, subject=entry.public_id

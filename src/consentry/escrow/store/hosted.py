@@ -33,14 +33,6 @@ class HostedObjects:
         )
         return list(islice(objects, limit))
 
-    async def is_below_limit(self, member: str, byte_count_max: float) -> bool:
-        """Return whether the objects of the requester `member` have fewer bytes than that."""
-        for is_current in (False, True):  # The local replica may lack an eviction.
-            index = await self._store.get_index(is_current=is_current)
-            if index.count_bytes(member, self._resources.environment.get_time()) < byte_count_max:
-                return True
-        return False
-
     async def evict_objects(
         self, user: User, request: EvictionRequest, outcome: RequestOutcome = UNRECORDED
     ) -> list[HostedObject]:

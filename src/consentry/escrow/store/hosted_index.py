@@ -2,7 +2,7 @@
 
 import heapq
 from bisect import bisect_left, bisect_right, insort
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from consentry.escrow.store.objects import StoredObject
@@ -30,7 +30,7 @@ class HostedIndex:
     def __init__(self) -> None:
         self._objects: dict[str, HostedObject] = {}  # By ledger key
         self._by_position: list[HostedObject] = []
-        self._byte_counts: Counter[str] = Counter()  # By the requester's member
+        self._byte_counts: defaultdict[str, Counter[str]] = defaultdict(Counter)  # By member, kind
         self._expiry_heap: list[tuple[float, str]] = []  # Of results, also of deleted ones
         self._expired_results: dict[str, HostedObject] = {}  # Those that have left the heap
 
@@ -38,7 +38,7 @@ class HostedIndex:
         if stored.key not in self._objects:
             self._objects[stored.key] = item = describe_object(stored)
             insort(self._by_position, item, key=get_position)
-            self._byte_counts[_get_member(item)] += item.byte_count
+            self._byte_counts[_get_member(item)][item.kind] += item.byte_count
             if item.kind == "result":
                 heapq.heappush(self._expiry_heap, (item.expires_at, stored.key))
 
@@ -48,8 +48,11 @@ class HostedIndex:
             del objects[
                 objects.index(item, bisect_left(objects, get_position(item), key=get_position))
             ]
-            self._byte_counts[_get_member(item)] -= item.byte_count
+            self._byte_counts[_get_member(item)][item.kind] -= item.byte_count
             self._expired_results.pop(key, None)
+
+    def has_object(self, key: str) -> bool:
+        return key in self._objects
 
     def list_expired_results(self, now: float) -> dict[str, HostedObject]:
         """Return the results that await their deletion, by ledger key."""
@@ -59,10 +62,11 @@ class HostedIndex:
         # An earlier call may have had a clock that was ahead.
         return {key: item for key, item in self._expired_results.items() if item.expires_at <= now}
 
-    def count_bytes(self, member: str, now: float) -> int:
+    def count_bytes(self, member: str, now: float) -> Counter[str]:
+        """Return the bytes of the requester `member`, by `HostedObject.kind`."""
         expired = self.list_expired_results(now).values()
         expired_bytes = sum(item.byte_count for item in expired if _get_member(item) == member)
-        return self._byte_counts[member] - expired_bytes
+        return self._byte_counts[member] - Counter(result=expired_bytes)
 
     def iter_objects(self, now: float, cursor: tuple[float, str] | None) -> Iterator[HostedObject]:
         """Yield the objects beyond the `get_position` in `cursor`, largest first."""
