@@ -8,3 +8,5 @@
 - **Cost:** One more round trip for a small append; see [the figures](../competing-writers.md#cost). A purge that rewrites a part is refused
   at the reserve too, and a run that needs a temporary copy waits. Nodes do not know of each other's unfinished parts, so each can exceed the reserve by its own.
 - **Test:** `test_every_writer_checks_the_reserve` and the two tests after it in `tests/simulation/tables/test_competing_writers.py`
+- **Failed attempt:** Refusing at any node below the reserve failed `test_full_disk_loses_nothing`: one full disk stopped every small load of its bank.
+  A minority with less than 64 MiB free now counts as down for writes of up to 1 MiB.

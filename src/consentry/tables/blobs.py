@@ -52,6 +52,7 @@ FETCH_DELAY_SECONDS = 5.0
 _FETCH_DELAY_SECONDS_MAX = 300.0
 _STORE_TIMEOUT_SECONDS = 20.0
 _SPACE_TIMEOUT_SECONDS = 1.0
+_FULL_DISK_BYTES = 64 << 20  # Something other than parts has used up the reserve
 _TRANSFER_RATE_MIN_BYTES_PER_SECOND = 1 << 20
 _BATCH_SIZE = 500
 _MISSED_DELETION_INTERVAL_SECONDS = 20.0
@@ -118,36 +119,44 @@ class ReplicatedBlobStore:
 
     async def check_space(self, byte_count: int) -> None:
         """Refuse a write that would take the ledger's reserve on a node that answers."""
-        required_bytes = DISK_RESERVE_BYTES + self._reserved_bytes + byte_count
-
-        async def check_node(node: NodeId) -> None:
-            with contextlib.suppress(UnavailableError):
-                if node == self._environment.node:
-                    free_bytes = await self.replica.run_io(self.replica.files.get_free_bytes)
-                else:
-                    free_bytes = await self._transport.call(
-                        node, GetFreeBytes(), _SPACE_TIMEOUT_SECONDS
-                    )
-                if free_bytes < required_bytes:
-                    raise InsufficientStorageError(
-                        f"the change does not fit on node {node}: {free_bytes >> 20} MiB are free, "
-                        f"it and concurrent ones need {(required_bytes - DISK_RESERVE_BYTES) >> 20}"
-                        f" MiB, and the ledger reserves {DISK_RESERVE_BYTES >> 20} MiB. Nothing "
-                        "was loaded or changed"
-                    )
-
-        nodes = self._environment.roster.get_member(self._environment.member).node_ids
-        await gather_or_cancel(check_node(n) for n in nodes if not self._transport.is_suspected(n))
+        async with self.reserve_space(byte_count):
+            pass
 
     @contextlib.asynccontextmanager
     async def reserve_space(self, byte_count: int) -> AsyncIterator[None]:
         """Like `check_space`. This node's other checks count `byte_count` until the body ends."""
         self._reserved_bytes += byte_count
         try:
-            await self.check_space(0)
+            await self._verify_free_bytes(self._reserved_bytes, byte_count <= CHUNK_BYTES)
             yield
         finally:
             self._reserved_bytes -= byte_count
+
+    async def _verify_free_bytes(self, byte_count: int, is_small: bool) -> None:
+        """A small write continues without a minority whose disks are full, as if it were down."""
+        free_bytes: dict[NodeId, int] = {}
+
+        async def read_free_bytes(node: NodeId) -> None:
+            with contextlib.suppress(UnavailableError):
+                if node == self._environment.node:
+                    free_bytes[node] = await self.replica.run_io(self.replica.files.get_free_bytes)
+                else:
+                    request, timeout_seconds = GetFreeBytes(), _SPACE_TIMEOUT_SECONDS
+                    free_bytes[node] = await self._transport.call(node, request, timeout_seconds)
+
+        nodes = self._environment.roster.get_member(self._environment.member).node_ids
+        await gather_or_cancel(
+            read_free_bytes(node) for node in nodes if not self._transport.is_suspected(node)
+        )
+        full_nodes = [node for node, count in free_bytes.items() if count < _FULL_DISK_BYTES]
+        ignored_nodes = full_nodes if is_small and 2 * len(full_nodes) < len(nodes) else []
+        for node, count in free_bytes.items():
+            if count < DISK_RESERVE_BYTES + byte_count and node not in ignored_nodes:
+                raise InsufficientStorageError(
+                    f"the change does not fit on node {node}: {count >> 20} MiB are free, it and "
+                    f"concurrent ones need {byte_count >> 20} MiB, and the ledger reserves "
+                    f"{DISK_RESERVE_BYTES >> 20} MiB. Nothing was loaded or changed"
+                )
 
     def is_removed(self, blob: Blob) -> bool:
         """Return whether this node knows that the blob is deleted, and has no verified file."""

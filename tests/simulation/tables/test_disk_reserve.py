@@ -2,7 +2,7 @@
 
 import asyncio
 import shutil
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 
 import pytest
 
@@ -99,3 +99,27 @@ def test_discard_deletes_no_part_that_a_load_has_used(simulate, seed):
         assert await first.read_values() == expected
 
     simulate(run_scenario, node_count=3, seed=seed)
+
+
+@pytest.mark.parametrize(
+    ("free_mib", "byte_count", "is_refused"),
+    [
+        ((8192, 8192, 0), 1000, False),
+        ((8192, 8192, 0), len(DATA), True),
+        ((8192, 8192, 500), 1000, True),
+        ((8192, 0, 0), 1000, True),
+    ],
+)
+def test_small_write_ignores_only_a_minority_of_full_disks(
+    simulate, monkeypatch, free_mib, byte_count, is_refused
+):
+    usage = shutil.disk_usage("/")
+    monkeypatch.setattr(
+        shutil, "disk_usage", lambda path: usage._replace(free=free_mib[int(path.name)] << 20)
+    )
+
+    async def run_scenario(machines):
+        with pytest.raises(InsufficientStorageError) if is_refused else nullcontext():
+            await machines[0].blobs.check_space(byte_count)
+
+    simulate(run_scenario, node_count=3)
