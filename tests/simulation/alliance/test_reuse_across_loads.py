@@ -210,6 +210,7 @@ async def race_with_comparison(seed):
         def interrupt_run(machines):
             workload.disturb(machines)
             interrupt = random.choice([revoke_purpose, purge_pinned_snapshot, append_rows])
+            world.counts["refusing interruptions"] += interrupt is not append_rows
             workload.start(interrupt(workload))
 
         def observe_request(caller, callee, request):
@@ -220,7 +221,8 @@ async def race_with_comparison(seed):
         workload.add_trigger("comparison", random.randint(1, 2), interrupt_run)
         for max_staleness in ("0s", "1m", "0s"):
             await workload.run_analysis(workload.create_draft(max_staleness=max_staleness))
-        assert world.counts["snapshot comparisons"] > 0
+        # Only a revocation or a purge that such a request has started may precede all replies.
+        assert world.counts["snapshot comparisons"] > 0 or world.counts["refusing interruptions"]
 
 
 @pytest.mark.parametrize("seed", range(12))

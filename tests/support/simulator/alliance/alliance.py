@@ -12,6 +12,7 @@ from nacl.exceptions import BadSignatureError
 
 from consentry.consent.messages import FenceAttempts, StopAttempts
 from consentry.escrow.admission import EscrowLimits
+from consentry.membership.versions import MemberVersions
 from consentry.node.roster_store import RosterStore
 from consentry.node.services import Services
 from consentry.wire import signing
@@ -89,6 +90,7 @@ class AllianceMachine(ClockMachine):
             return open_records
 
         ledger.revoke_all = revoke_observed
+        MemberVersions(self.environment, ledger).record_initial_version(is_first_boot=True)
         self.roster_store = RosterStore(self.environment, self.transport, ledger)
         self.roster_store.load_local()
         self.signer = _ObservedSigner(self)
