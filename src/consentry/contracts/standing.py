@@ -125,8 +125,12 @@ def create_child(
     nonce: str,
     *,
     is_scheduled: bool,
+    user: str | None = None,
 ) -> Contract:
-    """Return the contract of one run. Like any ordinary one, it is valid for at most 30 days."""
+    """Return the contract of one run. Like any ordinary one, it is valid for at most 30 days.
+
+    `user` has started the run, and so has chosen its values. The default is the parent's user.
+    """
     types = tuple((item.name, item.type) for item in parameters)
     return replace(
         parent,
@@ -134,6 +138,7 @@ def create_child(
             parent_id, parent.max_runs, parent.created_at, parent.expires_at, is_scheduled
         ),
         computation=replace(parent.computation, parameter_types=types),
+        requester_user=user or parent.requester_user,
         parameters=parameters,
         max_runs=1,
         created_at=created_at,

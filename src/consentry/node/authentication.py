@@ -6,7 +6,7 @@ import hmac
 import secrets
 import time
 from base64 import urlsafe_b64encode
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import nullcontext
 from itertools import chain
 from pathlib import Path
@@ -33,13 +33,15 @@ from consentry.wire.records import AUDIT_TOPIC, EventRecord
 TOKEN_PREFIX = "cst_"
 TOKEN_VALID_SECONDS_MAX = 366 * 86400.0
 BOOTSTRAP_FILE_NAME = "bootstrap_tokens.json"
+TOKEN_TOPIC = "token"
+SESSION_CREATOR = "oidc"  # The `created_by` of a token from a sign-in to the console
+SESSION_SECONDS = 8 * 3600.0
 
 # A node trusts a majority read of a token for this long, and `revoke_token` waits as long.
 LEASE_SECONDS = 2.0
 OPTIONAL_READ_TIMEOUT_SECONDS = 0.5
 UNKNOWN_TOKENS_PER_SECOND = 100
 
-_TOKEN_TOPIC = "token"
 _TOKEN_ID_LENGTH = 32
 
 
@@ -50,6 +52,13 @@ class _BootstrapFile(msgspec.Struct, frozen=True):
 def get_token_id(token: str) -> str:
     """Return the first 128 bits of the SHA-256 of `token`. They identify and verify it."""
     return hashlib.sha256(token.encode(errors="replace")).hexdigest()[:_TOKEN_ID_LENGTH]
+
+
+def is_session_token(info: TokenInfo) -> bool:
+    """An admin may have the name `SESSION_CREATOR`, so the validity counts too."""
+    return (
+        info.created_by == SESSION_CREATOR and info.expires_at <= info.created_at + SESSION_SECONDS
+    )
 
 
 def _generate_secret() -> str:
@@ -113,7 +122,7 @@ def _read_bootstrap_tokens(directory: Path) -> list[TokenInfo]:
 
 def _get_keys(token_id: str) -> tuple[str, str]:
     """Return the keys of the token and of its revocation, which is an audit event."""
-    return f"{_TOKEN_TOPIC}/{token_id}", f"event/token_revoked.{token_id}"
+    return f"{TOKEN_TOPIC}/{token_id}", f"event/token_revoked.{token_id}"
 
 
 def _create_event(kind: str, user: str, event_time: float, info: TokenInfo) -> Record:
@@ -129,7 +138,7 @@ def _create_event(kind: str, user: str, event_time: float, info: TokenInfo) -> R
 
 def _create_records(info: TokenInfo) -> list[Record]:
     return [
-        Record(_get_keys(info.token_id)[0], encode(info), info.created_at, topic=_TOKEN_TOPIC),
+        Record(_get_keys(info.token_id)[0], encode(info), info.created_at, topic=TOKEN_TOPIC),
         _create_event("token_created", info.created_by, info.created_at, info),
     ]
 
@@ -140,7 +149,6 @@ class TokenStore:
         self._ledger = ledger
         self._bootstrap_tokens = {info.token_id: info for info in _read_bootstrap_tokens(directory)}
         self._leases: dict[str, tuple[TokenInfo, float]] = {}  # token_id -> (info, end)
-        self._analyst_token_ids: dict[str, str] = {}  # By user: the last one that was valid
         self._unknown_token_limiter = RateLimiter(UNKNOWN_TOKENS_PER_SECOND)
 
     async def publish_bootstrap_tokens(self) -> None:
@@ -194,9 +202,13 @@ class TokenStore:
         return info
 
     async def _read_token(self, token_id: str) -> TokenInfo | None:
-        keys = _get_keys(token_id)
-        records = await self._ledger.read(keys)
-        return self._decode_token(token_id, *map(records.get, keys))
+        return next(iter(await self.read_tokens([token_id])), None)
+
+    async def read_tokens(self, token_ids: Sequence[str]) -> list[TokenInfo]:
+        """Return those of `token_ids` that exist, with their revocations, from a majority."""
+        records = await self._ledger.read([key for item in token_ids for key in _get_keys(item)])
+        infos = (self._decode_token(item, *map(records.get, _get_keys(item))) for item in token_ids)
+        return [info for info in infos if info is not None]
 
     def _get_local_token(self, token_id: str) -> TokenInfo | None:
         return self._decode_token(token_id, *map(self._ledger.get_local, _get_keys(token_id)))
@@ -242,7 +254,7 @@ class TokenStore:
     async def list_tokens(self, cursor: tuple[float, str] | None, limit: int) -> list[TokenInfo]:
         """Return the tokens before `cursor`, a (created_at, token_id) pair, newest first."""
         records = await self._ledger.list_records(
-            _TOKEN_TOPIC,
+            TOKEN_TOPIC,
             cursor=cursor and (cursor[0], _get_keys(cursor[1])[0]),
             limit=limit,
             is_descending=True,
@@ -251,31 +263,6 @@ class TokenStore:
             *(self._read_token(record.key.partition("/")[2]) for record in records)
         )
         return [info for info in infos if info is not None]
-
-    async def has_analyst_token(self, user: str, since: float) -> bool:
-        """Return whether `user` has a valid analyst token, or had none at `since`, as with OIDC."""
-
-        def is_valid(info: TokenInfo, at: float) -> bool:
-            is_unrevoked = info.revoked_at is None or at < info.revoked_at
-            return "analyst" in info.roles and is_unrevoked and at < info.expires_at
-
-        token_id = self._analyst_token_ids.get(user)
-        info = await self._read_token(token_id) if token_id else None
-        if info and info.revoked_at is None and is_valid(info, self._environment.get_time()):
-            return True
-        infos: list[TokenInfo | None] = []
-        cursor = None
-        while page := await self._ledger.list_records(_TOKEN_TOPIC, cursor=cursor):
-            tokens = (decode(record.value, TokenInfo) for record in page)
-            infos += [await self._read_token(item.token_id) for item in tokens if item.user == user]
-            cursor = page[-1].time, page[-1].key
-        for info in filter(None, infos):
-            if info.revoked_at is None and is_valid(info, self._environment.get_time()):
-                self._analyst_token_ids[user] = info.token_id
-                return True
-        return not any(
-            item and item.created_at <= since and is_valid(item, since) for item in infos
-        )
 
     async def revoke_token(
         self, token_id: str, revoked_by: str, outcome: RequestOutcome = UNRECORDED

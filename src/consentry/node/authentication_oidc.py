@@ -5,6 +5,7 @@ import base64
 import hashlib
 import ssl
 import time
+from collections.abc import Callable
 from typing import Any, TypeVar
 from urllib.parse import quote_plus
 
@@ -42,6 +43,8 @@ class OidcProvider:
     def __init__(self, config: OidcConfig) -> None:
         self._config = config
         self._ssl_context = ssl.create_default_context(cafile=config.ca_path)
+        # Receives the user of each valid token without that role, even if it has no role at all
+        self.on_missing_analyst_role: Callable[[str], object] = len
         self._lock = asyncio.Lock()
         self._metadata: tuple[_Discovery, jwt.PyJWKSet] | None = None
         self._downloaded_at = float("-inf")
@@ -126,6 +129,8 @@ class OidcProvider:
             raise AuthenticationError(f"invalid OIDC claims: {error}") from None
         groups = [groups] if isinstance(groups, str) else groups or []
         roles = frozenset(role for group, role in config.role_mapping.items() if group in groups)
+        if "analyst" not in roles:
+            self.on_missing_analyst_role(name)
         if not roles:
             raise AuthenticationError(
                 f"no value of the claim {config.roles_claim!r} grants {name} a role at this member"

@@ -7,7 +7,7 @@ from consentry.contracts.standing import create_child, get_window_end, get_windo
 from consentry.ir.plan import PlanRequest
 from consentry.model.errors import InvalidContractError
 from consentry.policy.parameter_uses import is_converted_to_text, is_only_searched, is_used_as_list
-from consentry.wire.contract import Contract
+from consentry.wire.contract import Contract, is_recipient
 from consentry.wire.parameter_limits import ParameterLimits
 
 
@@ -30,12 +30,15 @@ def verify_child(parent_id: str, parent: Contract, child: Contract) -> None:
 
     The caller compares the window with its clock, and the child's plan with its flows.
     """
-    # 1. Every term but the values and the validity is the parent's, including the flows.
+    # 1. All terms but the values, their user and the validity are the parent's, also the flows.
     if parent.standing is None or parent.parent is not None or child.parent is None:
         raise InvalidContractError(f"contract {parent_id} is not a standing contract")
     is_scheduled = child.parent.is_scheduled
     arguments = child.parameters, child.created_at, child.nonce
-    if child != create_child(parent_id, parent, *arguments, is_scheduled=is_scheduled):
+    name = f"{parent.requester}/{child.requester_user}"
+    may_start_run = not is_scheduled and is_recipient(name, parent.recipients)
+    user = child.requester_user if may_start_run else None
+    if child != create_child(parent_id, parent, *arguments, is_scheduled=is_scheduled, user=user):
         raise InvalidContractError(f"the run has other terms than standing contract {parent_id}")
     # 2. The schedule starts the run, or else the parent lets an analyst start it.
     limits = parent.standing.run_parameters

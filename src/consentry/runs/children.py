@@ -10,12 +10,13 @@ from consentry.consent.resources.data import EngineResources
 from consentry.consent.tokens import sign_contract
 from consentry.contracts.parameters import create_parameters
 from consentry.contracts.standing import create_child, get_values, get_window_end, get_windows
+from consentry.ledger.interface import Record
 from consentry.model.conversion import suggest_name
 from consentry.model.encoding import decode
 from consentry.model.errors import InvalidContractError
 from consentry.policy.children import verify_child
 from consentry.wire.records import SlotRecord, get_slot_key
-from consentry.wire.runs import SCHEDULE_GROUP, ChildRun, RunRecord, get_schedule_key
+from consentry.wire.runs import SCHEDULE_GROUP, ChildRun, RunRecord, get_run_key, get_schedule_key
 
 _SLOTS = range(1 << 24)  # `register_child` continues beyond these.
 
@@ -26,6 +27,7 @@ def draft_child(
     parent: SignedContract,
     values: Mapping[str, Any],
     window_index: int | None,
+    user: str | None = None,
 ) -> SignedContract:
     """Without `window_index`, the run has the schedule's latest window, if there is a schedule."""
     contract, now = parent.contract, resources.environment.get_time()
@@ -42,6 +44,7 @@ def draft_child(
         min(now, contract.expires_at - 0.001),  # The run of an expired contract is refused.
         resources.environment.create_id(),
         is_scheduled=window_index is not None,
+        user=user,
     )
     verify_child(parent.contract_id, contract, child)
     return contracts.verify_contract(sign_contract(resources.signer, child), resources.member)
@@ -52,8 +55,9 @@ async def draft_requested_child(
     contracts: Contracts,
     parent: SignedContract,
     values: Mapping[str, Any],
+    user: str,
 ) -> SignedContract:
-    """Return the child of a run that an analyst starts, or raise `InvalidContractError`."""
+    """Return the child of a run that `user` starts, or raise `InvalidContractError`."""
     terms = parent.contract.standing
     names = {name.lower(): name for name in (terms.run_parameters if terms else ())}
     if unknown := [name for name in values if name.lower() not in names]:
@@ -62,7 +66,7 @@ async def draft_requested_child(
             f"{suggest_name(unknown[0], names)}"
         )
     values = {names[name.lower()]: value for name, value in values.items()}
-    child = draft_child(resources, contracts, parent, values, None)
+    child = draft_child(resources, contracts, parent, values, None, user)
     _, checks = await contracts.plans.plan_draft(child.contract.computation)
     await resources.engine.check_constants(checks.constants, child.contract.parameters)
     await contracts.plans.get_plan(child.contract_id, child.contract)
@@ -83,6 +87,12 @@ def describe_child(resources: EngineResources, entry: SignedContract) -> ChildRu
     return ChildRun(parent.contract_id, first_slot, is_first)
 
 
+def list_local_run_records(resources: EngineResources, run: RunRecord) -> list[Record]:
+    """Append these with each record that lists `run`, which may so far be only on this node."""
+    record = resources.ledger.get_local(get_run_key(run.run_id))
+    return [] if record is None else [record]
+
+
 async def register_child(resources: EngineResources, run: RunRecord) -> int:
     """Return the run's slot of its standing contract. The first window's run starts the schedule.
 
@@ -95,7 +105,8 @@ async def register_child(resources: EngineResources, run: RunRecord) -> int:
     for slot in itertools.count(child.first_slot):
         key = get_slot_key(child.parent_id, slot)
         if (record := ledger.get_local(key)) is None:
-            (record,) = await ledger.decide([resources.create_record(key, claim)])
+            proposal = resources.create_record(key, claim)
+            (record,) = await ledger.decide([proposal], list_local_run_records(resources, run))
             await ledger.append([record])
         if decode(record.value, SlotRecord).run_id == run.run_id:
             break

@@ -30,7 +30,7 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import NodeId
-from consentry.runs.driver import Driver, read_outcome
+from consentry.runs.driver import Driver, WindowCheck, read_outcome
 from consentry.runs.open_runs import RUN_GROUP, OpenRuns
 from consentry.runs.polling import ApprovalPoller
 from consentry.runs.queue import RunQueue
@@ -141,6 +141,7 @@ class Coordinator:
     ) -> None:
         self.statistics = RunStatistics()
         self.on_change: Callable[[set[str]], object] = len  # Receives an approver's `NotifyChange`
+        self.check_window: WindowCheck  # `Schedules` sets it
         self._router = router
         self._queue = RunQueue()
         self._resources = resources
@@ -191,7 +192,13 @@ class Coordinator:
     def drive_run(self, run: RunRecord) -> None:
         if run.run_id not in self._active and self._find_report(run) is None:
             driver = Driver(
-                self._resources, self._contracts, self._router, self._queue, self._poller, run
+                self._resources,
+                self._contracts,
+                self._router,
+                self._queue,
+                self._poller,
+                run,
+                self.check_window,
             )
 
             async def drive_to_outcome() -> None:

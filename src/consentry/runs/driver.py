@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 
 from msgspec.structs import replace
@@ -62,6 +62,9 @@ _EVIDENCE_SECONDS = 1.0  # A waiting fetch needs a few iterations of a busy even
 _MESSAGE_LENGTH_MAX = 2000
 _DECLINING_REASONS = (RefusalReason.NO_TRUSTED_ESCROW, RefusalReason.QUOTA_EXCEEDED)  # Of an escrow
 
+# Receives the user of a schedule and its submission's time. It raises `RefusedError`.
+WindowCheck = Callable[[str, float], Awaitable[None]]
+
 _logger = logging.getLogger(__name__)
 
 
@@ -100,7 +103,9 @@ class Driver:
         queue: RunQueue,
         poller: ApprovalPoller,
         run: RunRecord,
+        check_window: WindowCheck,
     ) -> None:
+        self._check_window = check_window
         self._router = router
         self._queue = queue
         self._poller = poller
@@ -221,6 +226,9 @@ class Driver:
             if not self.has_called_escrow:
                 self.progress.queue_entry.report_approval()
             await self.progress.wait_for_admission()
+            if (parent := entry.contract.parent) is not None and parent.is_scheduled:
+                check = partial(self._check_window, self.run.user, parent.created_at)
+                await retry_while_unavailable(self._resources.environment.random, check)
             reply = await self._execute(entry)
             if reply.result is not None:
                 return reply.result

@@ -125,7 +125,7 @@ class Gateway:
                 )
             if contract.is_parent:
                 return await draft_requested_child(
-                    self._resources, self._contracts, entry, parameters
+                    self._resources, self._contracts, entry, parameters, user.name
                 )
             if contract.parent is not None:
                 raise InvalidContractError(f"start a run of standing contract {entry.public_id}")

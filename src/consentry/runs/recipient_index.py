@@ -4,7 +4,7 @@ from consentry.consent.resources.data import EngineResources
 from consentry.consent.resources.ledger import LedgerResources
 from consentry.ledger.interface import Record
 from consentry.model.encoding import decode
-from consentry.runs.children import register_child
+from consentry.runs.children import list_local_run_records, register_child
 from consentry.wire.runs import RunRecord, get_requester, get_run_key
 
 RUN_TOPIC = "run"
@@ -35,7 +35,7 @@ def get_index_key(run_id: str) -> str:
 async def index_run(resources: EngineResources, run: RunRecord) -> None:
     """Call this before the outcome is proposed, since the gateway may have failed to write it."""
     if entries := create_recipient_records(run):
-        await resources.ledger.append(entries)
+        await resources.ledger.append([*list_local_run_records(resources, run), *entries])
     if run.child is not None:
         await register_child(resources, run)
 

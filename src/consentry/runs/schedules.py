@@ -60,6 +60,7 @@ _CHECK_INTERVAL_SECONDS = 60.0  # Per node index. It finds the refusals whose hi
 _IDLE_SECONDS_MIN = 10.0
 _REQUEST_ID = "schedule"  # All nodes' submissions of a window are copies of one request.
 _LOST_ROLE = "its user no longer has the analyst role"
+_LOST_ROLE_REFUSAL = f"the schedule has ended, because {_LOST_ROLE}"
 
 _logger = logging.getLogger(__name__)
 
@@ -109,6 +110,7 @@ class Schedules:
         self._watchers: dict[str, asyncio.Event] = {}  # By the key of an awaited outcome
         # Whether an analyst of some time still is one. The API server, which has tokens, sets it.
         self.is_analyst: Callable[[str, float], Awaitable[bool]] = _assume_role
+        coordinator.check_window = self._check_window
 
     def start(self) -> None:
         ledger = self._resources.ledger
@@ -165,6 +167,11 @@ class Schedules:
         for schedule in self._schedules.values():
             if schedule.first_run.user == user:
                 self._resources.tasks.start(self._end_schedule(schedule, "stopped", _LOST_ROLE))
+
+    async def _check_window(self, user: str, since: float) -> None:
+        """Refuse a window whose user has left since it was fired, which may be long ago."""
+        if not await self.is_analyst(user, since):
+            raise RefusedError(RefusalReason.CANCELLED, self._resources.member, _LOST_ROLE_REFUSAL)
 
     async def _end_refused(self, contract_ids: Iterable[str]) -> dict[str, DeliveryPreview]:
         """Ask the approvers, and end each schedule with a final refusal. Return all refusals."""
@@ -345,7 +352,8 @@ class Schedules:
             _get_end_key(contract_id), event, topic=AUDIT_TOPIC, subject=contract_id
         )
         await outcome.authorize_write(Write((record,)))
-        await ledger.append(await ledger.decide([record]))
+        (cause,) = await ledger.decide([record])
+        await ledger.append([cause])
         barrier = RefusedSubmission(_REQUEST_ID, ConflictError("the schedule has ended").to_info())
         index = self._count_fired(schedule)
         while index < len(schedule.ends):
@@ -356,16 +364,21 @@ class Schedules:
                 break
             index += 1
         await self._register_run(schedule, index - 1)
-        if state == "stopped" and resources.environment.get_time() < schedule.ends.start:
-            refusal = RefusedError(
-                RefusalReason.CANCELLED,
-                resources.member,
-                "the schedule has ended before this window",
-            )
-            await commit_outcome(
-                resources, schedule.get_run_id(0), Outcome(refusal=refusal.to_info())
-            )
+        if _LOST_ROLE in (message, decode(cause.value, EventRecord).details["message"]):
+            recent = range(max(index - UNFINISHED_RUN_COUNT_MAX, 0), index)
+            await self._cancel_windows(schedule, recent, _LOST_ROLE_REFUSAL)
+        elif state == "stopped" and resources.environment.get_time() < schedule.ends.start:
+            await self._cancel_windows(schedule, [0], "the schedule has ended before this window")
         await ledger.append([resources.create_closure(get_schedule_key(contract_id))])
+
+    async def _cancel_windows(
+        self, schedule: _Schedule, indexes: Iterable[int], message: str
+    ) -> None:
+        """A window that has an outcome keeps it."""
+        refusal = RefusedError(RefusalReason.CANCELLED, self._resources.member, message).to_info()
+        for run_id in map(schedule.get_run_id, indexes):
+            if self._resources.ledger.get_local(get_outcome_key(run_id)) is None:
+                await commit_outcome(self._resources, run_id, Outcome(refusal=refusal))
 
 
 def _find_end(
@@ -373,6 +386,8 @@ def _find_end(
 ) -> tuple[ScheduleState, str] | None:
     for record in outcomes:
         refusal = decode(record.value, _Refusal).refusal
+        if refusal is not None and refusal.message == _LOST_ROLE_REFUSAL:
+            return "stopped", _LOST_ROLE
         if refusal is not None and (
             refusal.reason in (RefusalReason.REVOKED, RefusalReason.RUN_LIMIT_REACHED)
             or PARENT_REFUSAL_SUFFIX in refusal.message

@@ -3,6 +3,7 @@
 import itertools
 import json
 import time
+from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 
 import pyarrow as pa
@@ -349,6 +350,66 @@ def test_schedule_stops_when_its_user_loses_the_analyst_role(alliance):
     assert "analyst role" in get_schedule(officer, contract_id).message
     with pytest.raises(consentry.RefusedError, match="not a recipient"):
         next(alliance.connect("bank_01").iter_runs(contract_id))
+
+
+@contextmanager
+def connect_new_analyst(alliance, name):
+    """Yield the client of a new user, and a function that revokes that user's only token."""
+    admin = alliance.connect("bank_01", "admin")
+    issued = admin.create_token(name, ["analyst"])
+    with consentry.connect(
+        replace(alliance.connect("bank_01").profile, token=issued.token)
+    ) as user:
+        yield user, lambda: admin.revoke_token(issued.info.token_id)
+
+
+@pytest.mark.parametrize("wait_reason", ["window", "complete_through"])
+def test_waiting_window_releases_nothing_after_its_user_has_left(alliance, analyst, wait_reason):
+    table, admin = f"feed_{wait_reason}", alliance.connect("bank_02", "admin")
+    admin.load_table(table, create_rows([0]), complete_through=START)
+    start = datetime.now(UTC) + timedelta(seconds=8) if wait_reason == "window" else START
+    if wait_reason == "window":
+        admin.load_table(table, create_rows([1]), complete_through=start + timedelta(seconds=2))
+    contract = create_contract(
+        table,
+        owners=["bank_02"],
+        schedule={"every": "1s", "start": start},
+        recipients=["bank_01"],
+        max_runs=1,
+    )
+    with connect_new_analyst(alliance, f"leaver_{wait_reason}") as (leaver, revoke_token):
+        run = analyst.get_run(leaver.submit(contract).run_id)
+        wait_until(lambda: wait_reason in run.get_status().wait_reasons.values())
+        revoke_token()
+    admin.load_table(table, create_rows([2]), complete_through=datetime.now(UTC) + HOUR / 60)
+    with pytest.raises(consentry.RefusedError, match="no longer has the analyst role"):
+        run.fetch_result(TIMEOUT_SECONDS)
+    assert list_releases(alliance, run, ["bank_02"]) == []
+
+
+@pytest.mark.parametrize("is_reviewed", [False, True])
+def test_rules_and_records_name_the_user_who_starts_a_run(
+    alliance, analyst, officer, apply_rules, is_reviewed
+):
+    rule = {"name": "no_intern", "when": 'contract.requester_user == "intern"', "action": "reject"}
+    apply_rules(rule, *[STANDING_RULE] * (not is_reviewed))
+    first_run = analyst.submit(create_on_demand(recipients=["bank_01"]))
+    if is_reviewed:
+        wait_for_review(officer, first_run)
+        officer.approve(first_run.contract_id)
+    fetch_total(first_run)
+    with connect_new_analyst(alliance, "intern") as (intern, _):
+        run = intern.start_run(first_run.contract_id, parameters={"min_amount": 950})
+        with pytest.raises(consentry.RefusedError):
+            fetch_total(run)
+    with connect_new_analyst(alliance, "colleague") as (colleague, _):
+        run = colleague.start_run(first_run.contract_id, parameters={"min_amount": 900})
+        assert fetch_total(run) == fetch_total(analyst.get_run(run.run_id)) == 6000
+    releases = officer.iter_audit_records(kind="release", contract_id=first_run.contract_id)
+    assert {record.run_id: record.contract.requester for record in releases} == {
+        first_run.run_id: "bank_01/analyst",
+        run.run_id: "bank_01/colleague",
+    }
 
 
 def test_recipient_at_another_member_follows_the_runs(alliance, analyst):

@@ -71,6 +71,9 @@ class StubLedger:
     def list_open_local(self, group, key_prefix=""):
         return []
 
+    def add_listener(self, prefix, listener):
+        pass
+
     def count_open_local(self, group):
         return 0
 

@@ -151,3 +151,11 @@ def test_silent_proxy_is_used_and_asked_once(provider, monkeypatch):
             )
         with pytest.raises(BlockingIOError):
             proxy.accept()
+
+
+@pytest.mark.parametrize("groups", [["compliance"], ["sales"], None])
+def test_valid_token_without_the_analyst_role_reports_its_user(member, provider, groups):
+    get_user(member, provider.create_token(realm={"groups": groups}, exp=1))
+    assert member.nodes[0].former_analysts == []
+    get_user(member, provider.create_token(realm={"groups": groups}))
+    assert member.nodes[0].former_analysts == ["officer_2@bank.example"]

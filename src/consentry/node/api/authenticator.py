@@ -6,6 +6,7 @@ from aiohttp import web
 
 from consentry.model.errors import AuthenticationError
 from consentry.model.identity import User
+from consentry.node.analyst_tokens import AnalystTokens
 from consentry.node.authentication import TOKEN_PREFIX, TokenStore, get_token_id
 
 if TYPE_CHECKING:
@@ -29,20 +30,20 @@ def find_token_id(request: web.Request) -> str | None:
 class Authenticator:
     def __init__(self, context: "NodeContext") -> None:
         self.tokens = TokenStore(context.environment, context.ledger, context.config.directory)
-        self._schedules = context.services.schedules
-        self._schedules.is_analyst = self.tokens.has_analyst_token
+        schedules = context.services.schedules
+        schedules.is_analyst = AnalystTokens(
+            context.environment, context.ledger, self.tokens
+        ).is_analyst
         self.oidc: OidcProvider | None = None
         if context.config.oidc is not None:
             # A node without a provider does not spend memory on PyJWT.
             from consentry.node import authentication_oidc
 
             self.oidc = authentication_oidc.OidcProvider(context.config.oidc)
+            self.oidc.on_missing_analyst_role = schedules.report_lost_role
 
     async def authenticate(self, request: web.Request, *, needs_quorum: bool = True) -> User:
         token = get_bearer_token(request)
         if self.oidc is not None and not token.startswith(TOKEN_PREFIX):
-            user = await self.oidc.authenticate(token)
-            if "analyst" not in user.roles:
-                self._schedules.report_lost_role(user.name)
-            return user
+            return await self.oidc.authenticate(token)
         return await self.tokens.authenticate(token, needs_quorum=needs_quorum)

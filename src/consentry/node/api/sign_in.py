@@ -8,6 +8,7 @@ from yarl import URL
 
 from consentry.model.errors import AuthenticationError, NotFoundError
 from consentry.node.api.routing import Call, Router
+from consentry.node.authentication import SESSION_CREATOR, SESSION_SECONDS
 from consentry.wire.api import SignInOptions
 
 if TYPE_CHECKING:
@@ -17,7 +18,6 @@ router = Router()
 
 CALLBACK_PATH = "/v1/sign-in/callback"
 CONSOLE_PATH = "/"
-SESSION_SECONDS = 8 * 3600.0
 SIGN_IN_SECONDS = 600
 
 # The prefix makes a browser refuse this cookie from any other host.
@@ -55,7 +55,7 @@ async def finish_sign_in(call: Call, state: str, code: str = "", error: str = ""
         raise AuthenticationError("the sign-in expired or started in another browser; start again")
     user = await provider.redeem_code(code, state, secret, _get_redirect_uri(call))
     tokens = call.authenticator.tokens
-    issued = await tokens.create_token(user.name, user.roles, "oidc", SESSION_SECONDS)
+    issued = await tokens.create_token(user.name, user.roles, SESSION_CREATOR, SESSION_SECONDS)
     response = _create_redirect(URL(CONSOLE_PATH).with_fragment(f"token={issued.token}"))
     response.del_cookie(_COOKIE_NAME, secure=True)
     return response

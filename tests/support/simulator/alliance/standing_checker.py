@@ -7,6 +7,7 @@ from datetime import UTC, datetime
 from msgspec.structs import asdict
 
 _OWN_FIELDS = ("parent", "parameters", "max_runs", "created_at", "expires_at", "nonce")
+_OWN_FIELDS += ("requester_user",)  # `observe_approval` checks it separately.
 
 
 def get_public_id(contract_id, contract):
@@ -40,6 +41,10 @@ class StandingChecker:
         ]
         is_within = terms[0] == terms[1] and child.expires_at <= parent.expires_at
         require(is_within and child.max_runs == 1, "P1", f"{member} approves other terms")
+        if (user := child.requester_user) != parent.requester_user:
+            is_recipient = {parent.requester, f"{parent.requester}/{user}"} & set(parent.recipients)
+            is_allowed = is_recipient and not child.parent.is_scheduled
+            require(is_allowed, "P1", f"{member} approves a run under the name {user}")
         child_ids = self._child_ids[member, parent_id]
         child_ids.add(child_id)
         require(len(child_ids) <= parent.max_runs, "P1", f"{member} exceeds a parent's max_runs")

@@ -1,0 +1,70 @@
+"""The child of a standing contract names its parent's user, or a recipient who started the run."""
+
+import contextlib
+
+import pytest
+
+from consentry.consent.messages import RequestApproval
+from consentry.contracts.standing import create_child
+from consentry.model.errors import ConsentryError
+from consentry.wire.contract import ScheduleDraft
+from consentry.wire.parameter_limits import ParameterLimits
+from tests.support.simulator.alliance.clients import call_any_node
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.users import ANALYST
+from tests.support.simulator.alliance.workload import OWNERS, REQUESTER
+from tests.support.simulator.loop import Violation
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
+
+
+async def propose_children():
+    """Return whether an owner approves each child, by its user and whether it is scheduled."""
+    async with start_workload(0) as workload:
+        world, outcomes = workload.world, {}
+        world.checker.dishonest_member = REQUESTER
+        (machine,), (owner,) = map(world.list_machines, (REQUESTER, OWNERS[0]))
+        draft = workload.create_draft(
+            schedule=ScheduleDraft("1h", start="1970-01-02"),
+            run_parameters={"number": ParameterLimits(min=0, max=100)},
+            recipients=(f"{REQUESTER}/{ANALYST.name}", f"{REQUESTER}/colleague"),
+        )
+        entry = await call_any_node(
+            world,
+            REQUESTER,
+            lambda m: m.services.gateway._drafter.create_contract(ANALYST, draft),
+            4,
+        )
+        parent, call = entry.contract, machine.transport.call
+        await machine.process.run(call, owner.node, RequestApproval(entry.signed, "requester.1", 0))
+        for slot, key in enumerate([("colleague", False), ("colleague", True), ("intern", False)]):
+            arguments = (
+                entry.contract_id,
+                parent,
+                parent.parameters,
+                parent.created_at,
+                f"{slot:016}",
+            )
+            child = create_child(*arguments, is_scheduled=key[1], user=key[0])
+            request, outcomes[key] = (
+                RequestApproval(machine.signer.sign(child), "requester.1", 0, slot),
+                False,
+            )
+            with contextlib.suppress(ConsentryError):
+                reply = await machine.process.run(call, owner.node, request)
+                outcomes[key] = reply.approval is not None
+        return outcomes
+
+
+def test_only_a_recipient_starts_a_run_under_another_name():
+    outcomes = run_simulation(propose_children())
+    assert [key for key, is_approved in outcomes.items() if is_approved] == [("colleague", False)]
+
+
+@pytest.mark.parametrize(
+    "check", ["not is_scheduled and", "and is_recipient(name, parent.recipients)"]
+)
+def test_mutation_is_detected(check):
+    edit = Edit("policy.children:verify_child", check, "")
+    with apply_mutation([edit]), pytest.raises(Violation, match="under the name"):
+        run_simulation(propose_children())
