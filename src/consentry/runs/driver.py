@@ -43,9 +43,11 @@ from consentry.runs.queue import QueueEntry, RunQueue
 from consentry.runs.retries import RetryPolicy
 from consentry.runs.routing import ESCROW_AFFINITY, Router
 from consentry.runs.status import create_status
+from consentry.runs.windows import wait_for_parties
 from consentry.runtime.overload import LASTING_SILENCE_SECONDS
 from consentry.runtime.tasks import Backoff, retry_while_unavailable, wait_for_first
 from consentry.transport.hedging import hedge
+from consentry.wire.records import get_slot_key
 from consentry.wire.runs import (
     Outcome,
     ResultReference,
@@ -255,6 +257,25 @@ class Driver:
             await asyncio.sleep(min(seconds + 0.001, 60.0))
             # Like the runs of later windows, it is new at its window's end, and in no backlog.
             self.progress.queue_entry = QueueEntry(self._queue, self.run.user, is_resumed=False)
+        is_pinned = resources.ledger.get_local(get_slot_key(entry.contract_id, 0)) is not None
+        if get_window_end(entry.contract) is not None and not is_pinned:
+            await self._wait_for_parties(entry)
+
+    async def _wait_for_parties(self, entry: SignedContract) -> None:
+        resources, own_collector = self._resources, self.collector
+        parent = await retry_while_unavailable(
+            resources.environment.random, partial(self._contracts.get_parent, entry.contract)
+        )
+        run = replace(self.run, contract_id=parent.contract_id)
+        self.collector = collector = ApprovalCollector(
+            resources, self._router, self._poller, run, self.progress
+        )
+        collector.parent_slot = own_collector.parent_slot
+        collector.window_end = get_window_end(entry.contract)
+        try:
+            await wait_for_parties(resources, collector, self.progress, parent, run.run_id)
+        finally:
+            self.collector = own_collector
 
     async def _collect_parent_approvals(self, entry: SignedContract) -> None:
         resources, own_collector = self._resources, self.collector

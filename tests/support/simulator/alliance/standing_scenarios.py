@@ -14,6 +14,7 @@ from consentry.wire.consent import Attempt, Scope
 from consentry.wire.contract import ScheduleDraft
 from consentry.wire.parameter_limits import ParameterLimits
 from tests.support.simulator.alliance.clients import call_any_node
+from tests.support.simulator.alliance.data import TABLES
 from tests.support.simulator.alliance.escrow_mutations import group_mutations
 from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
 from tests.support.simulator.alliance.schedule import LIVENESS_SECONDS
@@ -149,6 +150,36 @@ async def wait_for_complete_tables(seed):
         assert {item.status.state for item in await runs} == {"ready"}
 
 
+async def purge_while_windows_wait(seed):
+    """The windows wait for another owner's table, for that owner, or for the escrow."""
+    async with start_workload(seed) as workload:
+        world, storage = workload.world, workload.world.storages[OWNERS[1]]
+        first = await _submit(workload, schedule=ScheduleDraft("5s", "5s"), max_runs=3)
+        await workload.follow_run(first, 1)
+        now = world.list_machines(OWNER)[0].environment.get_time()
+        if seed % 3 == 0:
+            storage.complete_through = datetime.fromtimestamp(now, UTC)
+        else:
+            for machine in world.list_machines(OWNERS[1] if seed % 3 == 1 else ESCROW):
+                machine.crash()
+        await asyncio.sleep(15)
+        purge = workload.start(workload.purge_table(OWNER, TABLES[0]))
+        await asyncio.sleep(15)
+        storage.complete_through = None if seed % 3 else datetime.fromtimestamp(now + 100, UTC)
+        await world.boot_all()
+        await purge
+        page = await _call_requester(
+            workload,
+            lambda node: node.gateway.list_contract_runs(
+                ANALYST, first.status.contract_id, first.status.run_id, 100, 1.0
+            ),
+        )
+        analysts = [first.create_follower(status) for status in page.items]
+        await asyncio.gather(*(workload.follow_run(analyst, 1) for analyst in analysts))
+        states = [analyst.status.state for analyst in analysts]
+        world.require(states == ["ready"] * 2, "P4", f"the waiting windows are {states}")
+
+
 async def forge_children(seed):
     """The requester asks an owner for each kind of child that its parent does not allow."""
     async with start_workload(seed) as workload:
@@ -202,6 +233,7 @@ STANDING_SCENARIOS = (
     revoke_parent,
     refuse_parent_by_policy,
     wait_for_complete_tables,
+    purge_while_windows_wait,
     forge_children,
 )
 
@@ -243,6 +275,12 @@ MUTATIONS = {
         wait_for_complete_tables,
         complete_through_ignored=[
             Edit("consent.approval.children:_is_complete", "time.timestamp() >= end", "True")
+        ],
+    ),
+    **group_mutations(
+        purge_while_windows_wait,
+        window_pins_before_it_waits=[
+            Edit("runs.driver:Driver._prepare_child", "await self._wait_for_parties(entry)", "pass")
         ],
     ),
     **group_mutations(
