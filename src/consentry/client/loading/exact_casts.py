@@ -6,7 +6,7 @@ from typing import Any
 from duckdb.sqltypes import DuckDBPyType
 
 from consentry.client.loading.text_forms import EXACT_PATTERNS
-from consentry.model.sql import quote_identifier, quote_literal
+from consentry.model.sql import quote_identifier
 
 INTEGER_TYPE_IDS = frozenset(
     sign + size for sign in ("", "u") for size in ("tinyint", "smallint", "integer", "bigint")
@@ -18,7 +18,6 @@ INTERVAL_MILLISECONDS_MAX = 2**32 - 1  # The Parquet writer turns more hours int
 
 _EXACT_NUMBER_TYPE_IDS = INTEGER_TYPE_IDS | {"decimal", "hugeint", "uhugeint", "bignum"}
 NESTED_TYPE_IDS = frozenset({"list", "array", "map", "struct"})
-_QUOTED_ESCAPE_PATTERN = r"""["']([^\\]|\\.)*\\[^\\"'/]"""
 
 
 def cast_exactly(value: str, source_type: str, target_type: str) -> str:
@@ -27,25 +26,6 @@ def cast_exactly(value: str, source_type: str, target_type: str) -> str:
     if target_type != "VARCHAR" and source_type.count("BLOB") > target_type.count("BLOB"):
         cast = rf"CASE WHEN NOT contains({cast}::VARCHAR, '\x') THEN {cast} END"  # Escaped bytes
     return f"CASE WHEN {_format_cast(cast, target_type, source_type)} = {value} THEN {cast} END"
-
-
-def cast_text(text: str, sql_type: DuckDBPyType) -> str:
-    """Return SQL for `text` as `sql_type`, or NULL if the cast would lose an escaped character."""
-    cast = f"TRY_CAST({text} AS {sql_type})"
-    if sql_type.id not in NESTED_TYPE_IDS:
-        return cast
-    # Within quotes, that cast drops each backslash. The cast from JSON decodes escapes, but rounds
-    # numbers and ignores keys, so both must agree on the text without its escapes.
-    plain = rf"regexp_replace({text}, '\\.', '_', 'g')"
-    is_equivalent = f"TRY_CAST({plain} AS {sql_type}) = {_cast_json(plain, sql_type)}"
-    # A member that stays JSON text keeps its backslashes, which marked escapes reveal.
-    marked = rf"regexp_replace({text}, '\\.', '\\/ESCAPE', 'g')"
-    is_kept = rf"NOT regexp_matches(TRY_CAST({marked} AS {sql_type})::VARCHAR, '[^\\]/ESCAPE')"
-    return (
-        f"CASE WHEN NOT regexp_matches({text}, {quote_literal(_QUOTED_ESCAPE_PATTERN)}) "
-        f"THEN {cast} WHEN {is_kept} THEN {cast} "
-        f"WHEN {is_equivalent} THEN {_cast_json(text, sql_type)} END"
-    )
 
 
 def format_significant_digits(number: str) -> str:
@@ -88,6 +68,7 @@ def format_text_test(text: str, sql_type: DuckDBPyType, depth: int = 0) -> str:
             _format_milliseconds(f"TRY_CAST({text} AS INTERVAL)")
             + f" <= {INTERVAL_MILLISECONDS_MAX}",
             rf"NOT regexp_matches({text}, '\.\d{{6}}0*[1-9]')",
+            _format_fraction_test(text),
         ]
     elif sql_type.id == "time with time zone":  # Parquet stores no offset.
         tests = [
@@ -106,8 +87,27 @@ def format_text_test(text: str, sql_type: DuckDBPyType, depth: int = 0) -> str:
     return f"(({' AND '.join(tests)}) IS NOT FALSE)"
 
 
-def _cast_json(text: str, sql_type: DuckDBPyType) -> str:
-    return f"TRY_CAST(TRY_CAST({text} AS JSON) AS {sql_type})"
+def _format_fraction_test(text: str) -> str:
+    """Return SQL that is false if the cast to INTERVAL rounds a part such as `1.9 years`."""
+
+    def count_microseconds(part: str) -> str:  # As in the cast, a month has 30 days.
+        interval = f"TRY_CAST({part} AS INTERVAL)"
+        days = f"((year({interval})::HUGEINT * 12 + month({interval})) * 30 + day({interval}))"
+        minutes = f"(({days} * 24 + hour({interval})) * 60 + minute({interval}))"
+        return f"({minutes} * 60000000 + microsecond({interval}))"
+
+    fraction, unit = r"regexp_extract(part, '\.(\d+)', 1)", "regexp_extract(part, '[A-Za-z]+$')"
+    is_exact = (
+        f"""TRY({count_microseconds(f"'0.' || {fraction} || {unit}")}"""
+        f" * ('1' || repeat('0', strlen({fraction})))::HUGEINT"
+        f""" = {count_microseconds(f"'1' || {unit}")} * {fraction}::HUGEINT) IS TRUE"""
+    )
+    units = rf"regexp_replace({text}, ':[\d.]+', ' ', 'g')"  # Without the seconds of a time
+    parts = rf"regexp_extract_all({units}, '\.\d{{0,5}}[1-9]0*\s*[A-Za-z]+')"
+    return (
+        f"CASE WHEN contains({text}, '.') THEN "
+        f"NOT list_contains(list_transform({parts}, lambda part: {is_exact}), false) END"
+    )
 
 
 def _format_milliseconds(interval: str) -> str:

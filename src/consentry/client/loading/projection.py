@@ -20,6 +20,7 @@ from consentry.client.loading.exact_casts import (
     format_text_test,
 )
 from consentry.client.loading.ignored_options import ColumnCheck, iter_column_checks
+from consentry.client.loading.nested_column import NestedColumn, is_nested_text
 from consentry.client.loading.options import ColumnMapping, CsvOptions
 from consentry.client.loading.source import Source
 from consentry.client.loading.text_column import (
@@ -35,8 +36,6 @@ from consentry.client.loading.text_forms import (
     Form,
     classify_text,
     clean_text,
-    extract_currency,
-    remove_currency,
 )
 from consentry.client.loading.time_zones import (
     LOCAL_TIME_PROBLEM,
@@ -151,8 +150,7 @@ class Projection:
         for output in self._outputs:
             sql = output.column
             if conversion := output.conversion:
-                failure = f"CASE WHEN {conversion.value} IS NOT NULL THEN error('bad value') END"
-                sql = f"coalesce({conversion.sql}, {failure})"
+                sql = conversion.format_checked_sql()
             elif output.index in self._source.text_indexes:
                 sql = clean_text(sql, self._source.get_text_options(output.index))
             elif output.source_type.id == "varchar" and null_values:
@@ -164,13 +162,8 @@ class Projection:
         """Raise an error that locates a value on which `get_sql` fails, if there is one."""
         for output in self._outputs:
             if conversion := output.conversion:
-                self._reject_first(
-                    output,
-                    f"{conversion.value} IS NOT NULL AND {conversion.sql} IS NULL",
-                    conversion.problem
-                    or f"is not exactly representable as {conversion.type}. Correct the value, or "
-                    "declare another type in schema",
-                )
+                for condition, problem in conversion.list_failures():
+                    self._reject_first(output, condition, problem)
 
     def _check_null_value(self, null_value: str) -> None:
         """Refuse `null_value` if only undeclared numbers or dates equal it. It applies to text."""
@@ -286,6 +279,8 @@ class Projection:
             if target_type == source_type:
                 if is_text and not output.is_declared:
                     output.conversion = self._refuse_rounded_numbers(output)
+            elif target_type is not None and is_nested_text(source_type, target_type):
+                output.conversion = self._convert_nested_column(output, target_type)
             elif is_text or (source_type.id == "varchar" and target_type is not None):
                 text_columns.append((output, self._create_text_column(output, output.column)))
             elif self._has_integer_dates(output):
@@ -298,10 +293,10 @@ class Projection:
         for (output, column), profile in zip(text_columns, profiles, strict=True):
             if type_lengths := self._source.decimal_lengths.get(output.index):
                 profile.number_lengths["."] = type_lengths
-            is_number = output.target_type is not None and output.target_type.id in NUMBER_TYPE_IDS
-            if output.is_declared and is_number and Form.CURRENCY in profile.form_counts:
-                column = self._remove_first_currency(output, column)
-                _, [profile] = compute_profiles(self._connection, [column], self._source)
+            if output.is_declared:
+                column, profile = column.remove_first_currency(
+                    self._connection, self._source, profile
+                )
             output.conversion = column.convert(
                 profile,
                 is_declared=output.is_declared,
@@ -322,13 +317,12 @@ class Projection:
             and output.target_type.id in DATE_TYPE_IDS
         )
 
-    def _remove_first_currency(self, output: _Output, column: TextColumn) -> TextColumn:
-        """An amount in a second currency keeps it, so that the conversion refuses it."""
-        [(currency,)] = self._connection.execute(
-            f"SELECT {extract_currency(column.value)} AS currency FROM {self._source.view} "
-            "WHERE currency IS NOT NULL LIMIT 1"
-        ).fetchall()
-        return self._create_text_column(output, remove_currency(output.column, currency))
+    def _convert_nested_column(self, output: _Output, target_type: DuckDBPyType) -> Conversion:
+        types, reject = (output.source_type, target_type), partial(self._reject, output)
+        column = NestedColumn(
+            self._connection, self._source, output.index, types, self._time_zone, reject
+        )
+        return column.convert(is_declared=output.is_declared)
 
     def _check_inferred_type(self, output: _Output, sql_type: str, has_date_column: bool) -> None:
         """Refuse text or numbers if an option or the column's name indicates another type."""

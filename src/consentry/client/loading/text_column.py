@@ -10,7 +10,6 @@ from duckdb.sqltypes import DuckDBPyType
 from consentry.client.loading.exact_casts import (
     FLOAT_TYPE_IDS,
     NUMBER_TYPE_IDS,
-    cast_text,
     format_digits_test,
     format_significant_digits,
     format_text_test,
@@ -26,11 +25,13 @@ from consentry.client.loading.text_forms import (
     Form,
     classify_text,
     clean_text,
+    extract_currency,
     has_time_specifier,
     has_zone,
     normalize_number,
     parse_date,
     parse_time,
+    remove_currency,
 )
 from consentry.client.loading.time_zones import (
     LOCAL_TIME_PROBLEM,
@@ -80,6 +81,23 @@ class Conversion:
     value: str
     problem: str | None = None  # Describes such a value
     local_time: "Conversion | None" = None  # The value as written, if `sql` applies `time_zone`
+    # If `sql` itself fails on some values: each condition on which it does, and the problem
+    failures: tuple[tuple[str, str], ...] = ()
+
+    def format_checked_sql(self) -> str:
+        """Return SQL that fails on a value that cannot be represented."""
+        failure = f"CASE WHEN {self.value} IS NOT NULL THEN error('bad value') END"
+        return f"coalesce({self.sql}, {failure})"
+
+    def describe_problem(self) -> str:
+        return self.problem or (
+            f"is not exactly representable as {self.type}. Correct the value, or declare another "
+            "type in schema"
+        )
+
+    def list_failures(self) -> Sequence[tuple[str, str]]:
+        condition = f"{self.value} IS NOT NULL AND {self.sql} IS NULL"
+        return self.failures or [(condition, self.describe_problem())]
 
 
 @dataclass(frozen=True)
@@ -140,9 +158,24 @@ class TextColumn:
             return self._convert_date(profile)
         if target_type.id == "time":
             return Conversion("TIME", parse_time(self.value), self.value)
-        sql = cast_text(self.value, target_type)
+        sql = f"TRY_CAST({self.value} AS {target_type})"
         sql = f"CASE WHEN {format_text_test(self.value, target_type)} THEN {sql} END"
         return Conversion(str(target_type), sql, self.value)
+
+    def remove_first_currency(
+        self, connection: DuckDBPyConnection, source: Source, profile: TextProfile
+    ) -> tuple["TextColumn", TextProfile]:
+        """An amount in a second currency keeps it, so that the conversion refuses it."""
+        is_number = self._target_type is not None and self._target_type.id in NUMBER_TYPE_IDS
+        if not is_number or Form.CURRENCY not in profile.form_counts:
+            return self, profile
+        [(currency,)] = connection.execute(
+            f"SELECT {extract_currency(self.value)} AS currency FROM {source.view} "
+            "WHERE currency IS NOT NULL LIMIT 1"
+        ).fetchall()
+        text = remove_currency(self.name, currency)
+        column = TextColumn(text, self.options, self._target_type, self._time_zone, self._reject)
+        return column, compute_profiles(connection, [column], source)[1][0]
 
     def _check_spreadsheet_rounding(self, profile: TextProfile, is_decimal: bool) -> None:
         if Form.ROUNDED in profile.form_counts:

@@ -1,0 +1,115 @@
+"""SQL that splits the text of a list, struct or map into text items, without changing any."""
+
+from typing import Any
+
+from duckdb.sqltypes import DuckDBPyType
+
+from consentry.client.loading.exact_casts import NESTED_TYPE_IDS
+from consentry.model.sql import quote_identifier, quote_literal
+
+QUOTE_MARKER = "chr(1)"  # Valid JSON cannot contain this character.
+
+_JSON_STRING = r'"(?:[^"\\]|\\.)*"'
+_STRING = rf"(?:{_JSON_STRING}|'(?:[^'\\]|\\.)*')"
+_QUOTED_ESCAPE_PATTERN = r"""["']([^\\]|\\.)*\\[^\\"'/]"""
+_UNQUOTED_DEPTH_MAX = 4  # Of the brackets within one item, such as a member that stays JSON text
+
+
+def get_child_types(sql_type: DuckDBPyType) -> dict[str, DuckDBPyType]:
+    children: dict[str, Any] = dict(sql_type.children)
+    return {name: child for name, child in children.items() if not isinstance(child, int)}
+
+
+def format_text_type(sql_type: DuckDBPyType) -> str:
+    """Return `sql_type` with VARCHAR in place of each leaf type other than JSON."""
+    if sql_type.id not in NESTED_TYPE_IDS:
+        return str(sql_type) if sql_type.id == "varchar" else "VARCHAR"
+    types = {name: format_text_type(child) for name, child in get_child_types(sql_type).items()}
+    if sql_type.id == "struct":
+        return f"STRUCT({', '.join(f'{quote_identifier(n)} {t}' for n, t in types.items())})"
+    if sql_type.id == "map":
+        return f"MAP({types['key']}, {types['value']})"
+    return f"{types['child']}[{dict(sql_type.children).get('size', '')}]"
+
+
+def split_text(text: str, sql_type: DuckDBPyType, *, is_strict: bool) -> str:
+    """Return SQL for `text` as `format_text_type(sql_type)`.
+
+    If `is_strict`, the result is NULL where a part of `text` has another structure, or where the
+    cast would lose a quote or an escaped character. Otherwise it may be any value for such text.
+    """
+    text_type = format_text_type(sql_type)
+
+    def cast(value: str) -> str:  # TRY_CAST sets only the failing child to NULL.
+        return f"TRY({value}::{text_type})" if is_strict else f"TRY_CAST({value} AS {text_type})"
+
+    def cast_json(value: str) -> str:
+        return f"TRY_CAST(TRY_CAST({value} AS JSON) AS {text_type})"
+
+    # Within quotes, that cast drops each backslash. The cast from JSON decodes escapes, but rounds
+    # numbers and ignores keys, so both must agree on the text without its escapes.
+    plain = rf"regexp_replace({text}, '\\.', '_', 'g')"
+    json_cases = " ".join(
+        f"WHEN {cast(plain)} = {cast_json(rewrite(plain))} THEN {cast_json(rewrite(text))}"
+        for rewrite in (str, _quote_json_numbers)
+    )
+    # A member that stays JSON text keeps its backslashes, which marked escapes reveal.
+    marked = rf"regexp_replace({text}, '\\.', '\\/ESCAPE', 'g')"
+    is_kept = rf"NOT regexp_matches(TRY_CAST({marked} AS {text_type})::VARCHAR, '[^\\]/ESCAPE')"
+    has_escape = (
+        rf"CASE WHEN contains({text}, '\') "
+        f"THEN regexp_matches({text}, {quote_literal(_QUOTED_ESCAPE_PATTERN)}) ELSE false END"
+    )
+    sql = f"CASE WHEN NOT {has_escape} THEN {cast(text)} WHEN {is_kept} THEN {cast(text)} "
+    sql += f"{json_cases} END"
+    return f"CASE WHEN {_format_quote_test(text, sql_type)} THEN {sql} END" if is_strict else sql
+
+
+def mark_quoted_items(text: str, sql_type: DuckDBPyType) -> str:
+    """Like `split_text`, but each item that had quotes ends with `QUOTE_MARKER`."""
+    marked = rf"regexp_replace({text}, {quote_literal(_STRING)}, '\0' || {QUOTE_MARKER}, 'g')"
+    marked = rf"regexp_replace({marked}, '\x01(\s*:)', '\1', 'g')"  # The name of a field
+    return f"TRY_CAST({marked} AS {format_text_type(sql_type)})"
+
+
+def _quote_json_numbers(text: str) -> str:
+    pattern = rf"({_JSON_STRING})|(-?\d[-+.\deE]*)"
+    replacement = rf"'\1' || {QUOTE_MARKER} || '\2' || {QUOTE_MARKER}"
+    marked = f"regexp_replace({text}, {quote_literal(pattern)}, {replacement}, 'g')"
+    return f"""replace(replace({marked}, repeat({QUOTE_MARKER}, 2), ''), {QUOTE_MARKER}, '"')"""
+
+
+def _format_quote_test(text: str, sql_type: DuckDBPyType) -> str:
+    """Return SQL for whether all quotes enclose whole items. The cast drops any other quote."""
+    # With a comma after the last item too, the pattern of an item occurs only once.
+    terminated = rf"regexp_replace({text}, '[\]}})]', ',\0', 'g')"
+    is_json = rf"""json_valid({text}) AND NOT regexp_matches({text}, '"\s*[\[{{(]')"""
+    return (
+        f"""CASE WHEN NOT contains({text}, '"') AND NOT contains({text}, '''') THEN true """
+        f"WHEN {is_json} THEN true "
+        f"ELSE regexp_full_match({terminated}, {quote_literal(_create_pattern(sql_type))}) END"
+    )
+
+
+def _create_pattern(sql_type: DuckDBPyType) -> str:
+    if sql_type.id not in NESTED_TYPE_IDS:
+        return _create_leaf_pattern()
+    children = list(map(_create_pattern, get_child_types(sql_type).values()))
+    if sql_type.id == "map":
+        container = rf"\{{(?:{children[0]}={children[1]},)*\s*,?\}}"
+    elif sql_type.id == "struct":
+        value = "|".join(dict.fromkeys(children))
+        container = rf"""\{{(?:(?:\s*{_STRING}\s*|[^"':,]*):(?:{value}),)*\s*,?\}}"""
+        container += rf"|\((?:(?:{value}),)*\)"
+    else:
+        container = rf"\[(?:{children[0]},)*\s*,?\]"
+    return rf"""\s*(?:{container}|(?i:null)|"[^"']*"|'[^"']*')\s*"""
+
+
+def _create_leaf_pattern() -> str:
+    group = ""
+    for _ in range(_UNQUOTED_DEPTH_MAX):  # The cast keeps the quotes within brackets.
+        group = (
+            rf"""|[\[{{(](?:\s*{_STRING})?(?:[^"'\[{{(\]}})]|[,:=]\s*{_STRING}{group})*[\]}})]"""
+        )
+    return rf"""(?:\s*{_STRING}\s*|(?:[^"',\[{{(]|,\){group})*)"""
