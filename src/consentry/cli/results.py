@@ -13,7 +13,7 @@ import pyarrow
 from pyarrow import types
 
 from consentry.cli.common import print_line, print_table
-from consentry.cli.values import convert_to_values, is_beyond_arrow_text
+from consentry.cli.values import convert_to_values, is_beyond_arrow_text, is_time_span
 from consentry.client.files import replace_file
 from consentry.model.errors import InvalidRequestError
 from consentry.model.text import FORMULA_PATTERN, escape_formula
@@ -135,7 +135,7 @@ def _convert_column_for_csv(column: pyarrow.Array) -> pyarrow.Array:
     from pyarrow import compute
 
     column_type = column.type
-    is_temporal = types.is_temporal(column_type) and not types.is_interval(column_type)
+    is_temporal = types.is_temporal(column_type) and not is_time_span(column_type)
     if is_temporal and is_beyond_arrow_text(column):
         return _convert_to_text(column)
     is_number = types.is_integer(column_type) or types.is_floating(column_type)

@@ -36,7 +36,9 @@ def _parse_assignments(
         left, _, right = (
             value.partition("=") if parameter.name == "derive" else value.rpartition("=")
         )
-        if not left or not right:
+        # A name in a file's header may have outer spaces, and is found with or without them.
+        left, right = left.strip() if parameter.name == "derive" else left, right.strip()
+        if not left.strip() or not right:
             raise click.BadParameter(f"{value!r} does not have the form {parameter.metavar}")
         pairs.append((left, right))
     return collect_assignments(pairs)

@@ -12,7 +12,8 @@ _PRINTABLE_DAY_COUNT = 10_000_000  # Arrow writes no year beyond 32,767
 
 
 def convert_to_values(column: pyarrow.Array | pyarrow.ChunkedArray) -> list[Any]:
-    if types.is_nested(column.type) or types.is_interval(column.type):
+    value_type = column.type.value_type if types.is_dictionary(column.type) else column.type
+    if types.is_nested(column.type) or is_time_span(value_type):
         return list(map(_convert_scalar, column))
     if types.is_temporal(column.type):  # `datetime` has no nanoseconds, and no year after 9999
         if is_beyond_arrow_text(column):
@@ -20,6 +21,11 @@ def convert_to_values(column: pyarrow.Array | pyarrow.ChunkedArray) -> list[Any]
         column = column.cast(pyarrow.string())
     values: list[Any] = column.to_pylist()
     return list(map(_convert_float, values)) if types.is_floating(column.type) else values
+
+
+def is_time_span(data_type: pyarrow.DataType) -> bool:
+    """Arrow has no text for an interval, and writes a duration without its unit."""
+    return bool(types.is_interval(data_type) or types.is_duration(data_type))
 
 
 def is_beyond_arrow_text(column: pyarrow.Array | pyarrow.ChunkedArray) -> bool:
@@ -37,7 +43,7 @@ def _convert_scalar(scalar: pyarrow.Scalar) -> Any:
     value_type = scalar.type
     if not scalar.is_valid:
         return None
-    if types.is_union(value_type):
+    if types.is_union(value_type) or types.is_dictionary(value_type):
         return _convert_scalar(scalar.value)
     if types.is_struct(value_type):
         return {field.name: _convert_scalar(scalar[i]) for i, field in enumerate(value_type)}
@@ -47,6 +53,8 @@ def _convert_scalar(scalar: pyarrow.Scalar) -> Any:
         return convert_to_values(scalar.values)
     if types.is_interval(value_type):
         return _format_interval(scalar.as_py())
+    if types.is_duration(value_type):
+        return _format_nanoseconds(scalar.value * 10**9 // _TICKS_PER_SECOND[value_type.unit])
     if types.is_date32(value_type) or types.is_timestamp(value_type):
         return _format_distant_time(scalar) or scalar.cast(pyarrow.string()).as_py()
     if types.is_temporal(value_type):
@@ -73,12 +81,16 @@ def _format_distant_time(scalar: pyarrow.Scalar) -> str | None:
 
 def _format_interval(interval: pyarrow.MonthDayNano) -> str:
     """Return text that DuckDB casts back to the same INTERVAL."""
-    seconds, microseconds = divmod(abs(interval.nanoseconds) // 1000, 1_000_000)
-    sign = "-" if interval.nanoseconds < 0 else ""
     parts = [
         f"{interval.months} months " if interval.months else "",
         f"{interval.days} days " if interval.days else "",
-        f"{sign}{seconds // 3600:02}:{seconds // 60 % 60:02}:{seconds % 60:02}",
-        f".{microseconds:06}" if microseconds else "",
+        _format_nanoseconds(interval.nanoseconds),
     ]
     return "".join(parts)
+
+
+def _format_nanoseconds(nanoseconds: int) -> str:
+    seconds, fraction = divmod(abs(nanoseconds), 10**9)
+    sign = "-" if nanoseconds < 0 else ""
+    text = f"{sign}{seconds // 3600:02}:{seconds // 60 % 60:02}:{seconds % 60:02}"
+    return f"{text}.{fraction:09}".removesuffix("000") if fraction else text

@@ -21,7 +21,12 @@ from consentry.contracts.tokens import validate_tokens
 from consentry.contracts.validation import COLUMN, IDENTIFIER, LABEL, MEMBER, QUERY, RECIPIENT, USER
 from consentry.ir.plan import ATTACHED_SCHEMA, RESULT_QUERY
 from consentry.model.conversion import convert_document, describe_value, suggest_name
-from consentry.model.documents import DOCUMENT_BYTES_MAX, load_document, reraise_as
+from consentry.model.documents import (
+    DOCUMENT_BYTES_MAX,
+    find_ignored_text,
+    load_document,
+    reraise_as,
+)
 from consentry.model.durations import parse_duration, parse_optional_duration
 from consentry.model.errors import InvalidContractError, InvalidRequestError
 from consentry.wire.api import StartRunRequest
@@ -85,6 +90,11 @@ def parse_parameter(name: str, text: str) -> Any:
     with reraise_as(InvalidContractError, f"parameters.{name[:80]}"):
         # In a document of its own, a number would be read as JSON and not by the YAML rules.
         document = load_document(f"value: {text}")
+        if ignored_text := find_ignored_text(f"value: {text}"):
+            raise InvalidRequestError(
+                f"YAML would omit {ignored_text[:80]!r} as a comment or an anchor. Write the text "
+                'in quotes, as in "INV #12"'
+            )
         return resolve_type_tags(convert_document(document, _ParameterDocument).value)
 
 

@@ -85,6 +85,21 @@ class _Budget:
                 self.add_value(item, depth + 1)
 
 
+def find_ignored_text(text: str) -> str | None:
+    """Return the first comment or anchor of the valid YAML `text`."""
+    if "#" not in text and "&" not in text:
+        return None
+    end = 0
+    tokens: Iterator[Any] = yaml.scan(text, Loader=yaml.CSafeLoader)
+    for token in tokens:
+        if comment := text[end : token.start_mark.index].strip():
+            return comment
+        if isinstance(token, yaml.AnchorToken):
+            return f"&{token.value}"
+        end = max(end, token.end_mark.index)
+    return None
+
+
 def _parse_text(text: str) -> Any:
     # libyaml rejects some valid JSON, such as an escaped surrogate pair.
     try:

@@ -20,6 +20,7 @@ from consentry.model.part_files import PartFile
 from consentry.model.sql import quote_identifier
 from consentry.planner.api import SESSION_SQL
 from consentry.planner.frontend.constants import check_table_query
+from consentry.planner.frontend.implicit_casts import find_implicit_text_cast
 from consentry.tables.parquet_tasks import write_part
 from consentry.workers.database import is_memory_error, is_storage_error, open_cursor
 from consentry.workers.part_file_system import (
@@ -77,10 +78,18 @@ def check_condition(columns: tuple[Column, ...], condition: str) -> None:
             raise InvalidRequestError(f"where: {describe_error(error)}") from None
         if result.types[0].id != "boolean":
             raise InvalidRequestError(f"where has the type {result.types[0]}; expected a condition")
+    query = ("where", f"FROM nulls WHERE {expression}", "nulls", columns)
     try:  # A misread date would match other rows than those to delete.
-        check_table_query("where", f"FROM nulls WHERE {expression}", "nulls", columns)
+        check_table_query(*query)
+        converted_type = find_implicit_text_cast(*query)
     except InvalidContractError as error:
         raise InvalidRequestError(str(error)) from None
+    if converted_type is not None:
+        raise InvalidRequestError(
+            f"where would convert text to {converted_type}, which makes different texts equal, "
+            "such as '0047' and '47'. Nothing was deleted: a value of a VARCHAR column needs "
+            f"quotes. To convert the text, write TRY_CAST(... AS {converted_type})"
+        )
 
 
 def count_matches(

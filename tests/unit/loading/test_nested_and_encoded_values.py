@@ -44,7 +44,7 @@ def test_backslash_in_duckdb_list_syntax_is_kept():
     ("text", "sql_type"),
     [
         (r"['a\nb']", "VARCHAR[]"),
-        (r'["a\nb", 1.10]', "VARCHAR[]"),
+        (r'["a\nb", {"c": 1.10}]', "VARCHAR[]"),
         (r'{"a": "\n", "b": 1}', "STRUCT(a VARCHAR)"),
         (r"\x48656c6c6f", "BLOB"),
     ],

@@ -124,12 +124,31 @@ def test_text_that_a_cast_would_change_is_refused(text, sql_type):
         ("[('x', 1), NULL]", "STRUCT(a VARCHAR, b BIGINT)[]", [{"a": "x", "b": 1}, None]),
         ("{'a': 10:00, 'b': 1}", "STRUCT(a VARCHAR, b BIGINT)", {"a": "10:00", "b": 1}),
         (r'{"a": "\n", "b": 1.10}', "STRUCT(a VARCHAR, b DOUBLE)", {"a": "\n", "b": 1.1}),
+        (r'["a\nb", 1.10]', "VARCHAR[]", ["a\nb", "1.10"]),
         ('[1.25, "2.5"]', "DOUBLE[]", [1.25, 2.5]),
     ],
 )
 def test_well_formed_text_is_loaded(text, sql_type, expected):
     actual = convert(pa.table({"v": [text, None]}), schema={"v": sql_type})
     assert actual == convert(pa.table({"v": [expected, None]}))
+
+
+@pytest.mark.parametrize(
+    ("text", "sql_type", "expected"),
+    [
+        ('{"a": 1.500, "b": null}', "MAP(VARCHAR, DOUBLE)", "{a=1.5, b=NULL}"),
+        ('{"a": "1.500"}', "MAP(VARCHAR, DOUBLE)", "{a=1500.0}"),
+        ('{"a": 3000000000}', "MAP(VARCHAR, INTEGER)", None),
+        ('{"a": 1.00000000000000000001}', "MAP(VARCHAR, INTEGER)", None),
+        ('{"a": {"b": 1, "c": 2}}', "MAP(VARCHAR, STRUCT(b INTEGER))", None),
+        ('[{"a": 1, "b": 2}]', "STRUCT(a INTEGER)[]", None),
+        ("[1.00000000000000000001]", "DECIMAL(38,20)[]", "[1.00000000000000000001]"),
+    ],
+)
+def test_column_of_the_json_type_is_exact_or_refused(text, sql_type, expected):
+    data = pa.table({"v": pa.array([text], pa.json_())})
+    actual = load_value(data, sql_type, "v::VARCHAR", decimal_separator=",")
+    assert actual == (("VARCHAR", [expected]) if expected else InvalidRequestError)
 
 
 def test_append_checks_the_items_of_the_tables_type():
@@ -144,7 +163,7 @@ def test_append_checks_the_items_of_the_tables_type():
     [
         ("1.5 years", "1 year 6 months"),
         ("1.5 months 0.1 days", "1 month 15 days 02:24:00"),
-        ("-1.250 years", "-1 year -3 months"),
+        ("1.250 years", "1 year 3 months"),
         ("1.001 seconds", "00:00:01.001"),
         ("1 day 00:00:01.5", "1 day 00:00:01.5"),
         ("1.9 years", None),

@@ -232,6 +232,10 @@ def _convert_column(column: pyarrow.ChunkedArray) -> pyarrow.ChunkedArray:
         for array in chain.from_iterable(map(iter_arrays, column.chunks)):
             if pyarrow.types.is_interval(array.type):
                 _check_intervals(array.drop_null())
+    if any(map(pyarrow.types.is_date64, iter_leaf_types(data_type))):
+        for array in chain.from_iterable(map(iter_arrays, column.chunks)):
+            if pyarrow.types.is_date64(array.type):
+                array.cast(pyarrow.date32())  # Refuses a time of day, which DuckDB would drop
     for leaf_type in iter_leaf_types(data_type):
         if pyarrow.types.is_duration(leaf_type) or pyarrow.types.is_decimal256(leaf_type):
             raise pyarrow.ArrowInvalid(f"it contains {leaf_type}")

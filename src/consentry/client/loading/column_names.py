@@ -17,18 +17,11 @@ class ColumnNames:
         if len(new_names) < len(rename):
             raise InvalidRequestError("rename names a column twice")
         for index, name in new_names.items():
-            self.names[index] = self.header_cells[index] = name
+            self.names[index] = self.header_cells[index] = name.strip()
 
     def find_index(self, parameter: str, name: str) -> int:
         """Return the index of `name`, which may also be spelled as in the header of a CSV file."""
-        indexes = (
-            (_find_equal(name, self.names, str) if parameter == "rename" else [])
-            or _find_equal(name, [item.lower() for item in self.names], str)
-            or _find_equal(name, self.header_cells, str.lower)
-            or _find_equal(name, self.names, str.lower)
-            or _find_equal(name, self.header_cells, normalize_header)
-            or _find_equal(name, self.names, normalize_header)
-        )
+        indexes = self._list_indexes(parameter, name)
         if not indexes:
             suggestion = suggest_name(name.lower(), [item.lower() for item in self.names])
             raise InvalidRequestError(f"{parameter}: the data has no column {name!r}; {suggestion}")
@@ -39,6 +32,37 @@ class ColumnNames:
                 "in the source"
             )
         return indexes[0]
+
+    def resolve_derived_names(self, derive: Mapping[str, str]) -> dict[str, str]:
+        """Return the expressions by the name of the column that each replaces, or else adds."""
+        expressions = {self._resolve_derived_name(name): sql for name, sql in derive.items()}
+        if len(expressions) < len(derive):
+            raise InvalidRequestError("derive names a column twice")
+        return expressions
+
+    def _resolve_derived_name(self, name: str) -> str:
+        if _find_equal(name, self.names, str.lower):
+            return name
+        if not self._list_indexes("derive", name):
+            return name.strip()
+        index = self.find_index("derive", name)
+        spellings = {item.strip().lower() for item in (self.names[index], self.header_cells[index])}
+        if name.strip().lower() in spellings:
+            return self.names[index]
+        raise InvalidRequestError(
+            f"derive: {name!r} differs from the column {self.names[index]!r} only in punctuation. "
+            "Use that name to replace the column, or rename either to keep both"
+        )
+
+    def _list_indexes(self, parameter: str, name: str) -> list[int]:
+        return (
+            (_find_equal(name, self.names, str) if parameter == "rename" else [])
+            or _find_equal(name, [item.lower() for item in self.names], str)
+            or _find_equal(name, self.header_cells, str.lower)
+            or _find_equal(name, self.names, str.lower)
+            or _find_equal(name, self.header_cells, normalize_header)
+            or _find_equal(name, self.names, normalize_header)
+        )
 
     def resolve_name(self, parameter: str, name: str, derived_names: Collection[str]) -> str:
         """Return the name of the source's or derived column that `name` refers to."""

@@ -16,7 +16,9 @@ from consentry.client.loading.exact_casts import (
 from consentry.client.loading.nested_syntax import (
     QUOTE_MARKER,
     get_child_types,
+    mark_json_strings,
     mark_quoted_items,
+    split_json,
     split_text,
 )
 from consentry.client.loading.options import CsvOptions
@@ -82,13 +84,15 @@ class NestedColumn:
         self._options = source.text_options
         self._is_text = source_type.id == "varchar"
         self._value = self._items = self._strict_items = f"c{index}"
+        # The syntax of a map in text differs from that of a JSON object.
+        is_json_map = str(source_type) == "JSON" and "MAP(" in str(self._type)
+        split_items = split_json if is_json_map else split_text
+        self._mark_items = mark_json_strings if is_json_map else mark_quoted_items
         if self._is_text:
-            self._value = clean_text(f"c{index}", self._options)
+            self._value = clean_text(f"c{index}::VARCHAR", self._options)
             self._items, self._strict_items = (
-                _bind_value(
-                    self._value, "text", split_text("text", self._type, is_strict=is_strict)
-                )
-                for is_strict in (False, True)
+                _bind_value(self._value, "text", split_items("text", self._type, is_strict=flag))
+                for flag in (False, True)
             )
         kept_paths = {p for p, t in _iter_leaves(source_type) if p and t.id != "varchar"}
         self._leaves = [
@@ -131,7 +135,7 @@ class NestedColumn:
         if names := [leaf.name for leaf in leaves]:
             _, results = compute_profiles(self._connection, [columns[n] for n in names], source)
             profiles = dict(zip(names, results, strict=True))
-        is_json = self._options.delimiter is None
+        is_json = self._options.delimiter is None  # Only a CSV file has one.
         for leaf in self._leaves:
             column, profile = columns[leaf.name], profiles.get(leaf.name, _EMPTY_PROFILE)
             if is_declared:
@@ -151,7 +155,7 @@ class NestedColumn:
             return []
         # Only a row with a digit in a quoted value can have a quoted number.
         pattern = r"""["''][^"'':\[{]*\d[^"'':\[{]*["'']\s*[,=\]})]"""
-        items = mark_quoted_items(self._value, self._type)
+        items = self._mark_items(self._value, self._type)
         items = f"CASE WHEN regexp_matches({self._value}, '{pattern}') THEN {items} END"
         tests = (f"bool_or(suffix({leaf.name}, {QUOTE_MARKER}))" for leaf in leaves)
         [has_quotes] = self._connection.execute(
@@ -165,7 +169,7 @@ class NestedColumn:
 
     def _check_mixed_numbers(self, leaf: _Leaf) -> None:
         """Refuse an unquoted 1.500 if the quoted numbers may make its point a group separator."""
-        items = mark_quoted_items(self._value, self._type)
+        items = self._mark_items(self._value, self._type)
         has_point = rf"regexp_full_match({leaf.name}, '[^\x01]*\.\d{{3}}')"
         has_comma = "true" if self._options.decimal_separator else f"contains({leaf.name}, ',')"
         [(is_mixed,)] = self._connection.execute(

@@ -12,6 +12,10 @@ QUOTE_MARKER = "chr(1)"  # Valid JSON cannot contain this character.
 _JSON_STRING = r'"(?:[^"\\]|\\.)*"'
 _STRING = rf"(?:{_JSON_STRING}|'(?:[^'\\]|\\.)*')"
 _QUOTED_ESCAPE_PATTERN = r"""["']([^\\]|\\.)*\\[^\\"'/]"""
+# Beyond BIGINT, beyond the range of DOUBLE, or a fraction or exponent with over 15 digits
+_INEXACT_NUMBER_PATTERN = r"\d{19}|[eE][-+]?\d{3}|\d{16}[.eE]|" + "|".join(
+    rf"\d{{{count}}}\.\d{{{16 - count}}}" for count in range(1, 16)
+)
 _UNQUOTED_DEPTH_MAX = 4  # Of the brackets within one item, such as a member that stays JSON text
 
 
@@ -67,9 +71,28 @@ def split_text(text: str, sql_type: DuckDBPyType, *, is_strict: bool) -> str:
 
 def mark_quoted_items(text: str, sql_type: DuckDBPyType) -> str:
     """Like `split_text`, but each item that had quotes ends with `QUOTE_MARKER`."""
+    return f"TRY_CAST({_mark_strings(text)} AS {format_text_type(sql_type)})"
+
+
+def split_json(text: str, sql_type: DuckDBPyType, *, is_strict: bool) -> str:
+    """Like `split_text`, for JSON whose objects are maps. Its cast reads numbers as DOUBLE."""
+    text_type = format_text_type(sql_type)
+    if not is_strict:
+        return f"TRY_CAST(TRY_CAST({text} AS JSON) AS {text_type})"
+    numbers = f"regexp_replace({text}, {quote_literal(_JSON_STRING)}, '', 'g')"
+    is_rounded = f"regexp_matches({numbers}, '{_INEXACT_NUMBER_PATTERN}')"
+    return f"CASE WHEN NOT {is_rounded} THEN TRY({text}::JSON::{text_type}) END"
+
+
+def mark_json_strings(text: str, sql_type: DuckDBPyType) -> str:
+    """Like `split_json`, but each item that was a string ends with `QUOTE_MARKER`."""
+    marked = rf"""replace({_mark_strings(text)}, '"' || {QUOTE_MARKER}, '\u0001"')"""
+    return split_json(marked, sql_type, is_strict=False)
+
+
+def _mark_strings(text: str) -> str:
     marked = rf"regexp_replace({text}, {quote_literal(_STRING)}, '\0' || {QUOTE_MARKER}, 'g')"
-    marked = rf"regexp_replace({marked}, '\x01(\s*:)', '\1', 'g')"  # The name of a field
-    return f"TRY_CAST({marked} AS {format_text_type(sql_type)})"
+    return rf"regexp_replace({marked}, '\x01(\s*:)', '\1', 'g')"  # The name of a field
 
 
 def _quote_json_numbers(text: str) -> str:

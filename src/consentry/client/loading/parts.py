@@ -98,6 +98,7 @@ def _encode_parts(
             report_progress(LoadProgress("checking"))
             table_columns = table.columns if table else ()
             names = ColumnNames(source, mapping.rename)
+            mapping = replace(mapping, derive=names.resolve_derived_names(mapping.derive))
             type_ids = resolve_type_ids(connection, names, mapping, table_columns)
             source = restrict_date_format(connection, source, names, type_ids)
             if mapping.derive:

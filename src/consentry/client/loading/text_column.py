@@ -271,7 +271,9 @@ class TextColumn:
                     number = f"CASE WHEN {is_exact} AND NOT {is_rounded} THEN {number} END"
             elif is_decimal:
                 is_integer = format_digits_test(number, f"TRY_CAST({cast} AS HUGEINT)")
-                number = f"CASE WHEN {is_exact} OR {is_integer} THEN {number} END"
+                # Equal text spares most numbers the patterns.
+                is_exact = f"if({cast}::VARCHAR = {self.value}, true, {is_exact} OR {is_integer})"
+                number = f"CASE WHEN {is_exact} THEN {number} END"
             else:  # The cast gives infinity or zero for a number beyond the type's range.
                 is_zero = f"{format_significant_digits(number)} = ''"
                 number = f"CASE WHEN if({cast} = 0, {is_zero}, isfinite({cast})) THEN {number} END"

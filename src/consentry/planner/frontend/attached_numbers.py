@@ -76,12 +76,12 @@ def _is_implicit_cast(node: Json, sql: bytes) -> bool:
     return (
         operand["expression_class"] not in ("BOUND_CONSTANT", "BOUND_PARAMETER")
         and (not is_written or location == operand["query_location"])
-        and _count_texts(operand) > _count_texts(node)
+        and count_texts(operand) > count_texts(node)
         and _NUMBER_PATTERN.search(convert_type(node["return_type"])) is not None
     )
 
 
-def _count_texts(node: Json) -> int:
+def count_texts(node: Json) -> int:
     return str(node.get("return_type")).count("'VARCHAR'")
 
 
