@@ -94,6 +94,7 @@ class NestedColumn:
                 _bind_value(self._value, "text", split_items("text", self._type, is_strict=flag))
                 for flag in (False, True)
             )
+        self._amounts: dict[str, str] = {}  # By leaf name, SQL for a value without its currency
         kept_paths = {p for p, t in _iter_leaves(source_type) if p and t.id != "varchar"}
         self._leaves = [
             _Leaf(f"leaf_{number}", path, leaf_type)
@@ -106,7 +107,10 @@ class NestedColumn:
         failures, expressions = [], {}
         for leaf, conversion in self._iter_conversions(is_declared):
             has_value = f"{conversion.value} IS NOT NULL"
-            expressions[leaf.path] = (leaf.name, conversion.format_checked_sql())
+            expressions[leaf.path] = (
+                leaf.name,
+                self._bind_amount(leaf, conversion.format_checked_sql()),
+            )
             condition = self._format_leaf_test(leaf, f"{has_value} AND {conversion.sql} IS NULL")
             failures.append((condition, _describe_item(leaf, conversion.describe_problem())))
         sql = self._strict_items
@@ -139,7 +143,9 @@ class NestedColumn:
         for leaf in self._leaves:
             column, profile = columns[leaf.name], profiles.get(leaf.name, _EMPTY_PROFILE)
             if is_declared:
-                column, profile = column.remove_first_currency(self._connection, source, profile)
+                amounts, profile = column.remove_first_currency(self._connection, source, profile)
+                if amounts is not column:
+                    self._amounts[leaf.name] = amounts.name
             is_decimal = is_json and leaf in literal_leaves
             conversion = column.convert(profile, is_declared=is_declared, is_decimal=is_decimal)
             assert conversion is not None
@@ -193,7 +199,13 @@ class NestedColumn:
 
     def _format_leaf_test(self, leaf: _Leaf, condition: str, items: str | None = None) -> str:
         values = _list_values(items or self._items, leaf.path)
+        condition = self._bind_amount(leaf, condition)
         return f"list_contains(list_transform({values}, lambda {leaf.name}: {condition}), true)"
+
+    def _bind_amount(self, leaf: _Leaf, sql: str) -> str:
+        """Within a lambda, DuckDB would remove the currency again for each use of the value."""
+        amount = self._amounts.get(leaf.name)
+        return _bind_value(amount, leaf.name, sql) if amount else sql
 
     def _reject_item(self, leaf: _Leaf, condition: str, problem: str) -> NoReturn:
         self._reject(self._format_leaf_test(leaf, condition), _describe_item(leaf, problem))
