@@ -93,6 +93,7 @@ def test_nested_json_number_is_converted_like_a_column(number, sql_type, options
         ('{"a": {"b": "x", "c": "y"}}', "STRUCT(a STRUCT(b VARCHAR))"),
         (r'[{"a": "\n"}, {"b": "x"}]', "STRUCT(a VARCHAR)[]"),
         ("[[1, 2], [3]]", "INTEGER[2][]"),
+        ("[0.12345678901234567890123]", "JSON[]"),
         ("[[1], 2]", "INTEGER[][]"),
         ("{x=1}", "MAP(INTEGER, INTEGER)"),
         ("[{a=1, a=2}]", "MAP(VARCHAR, INTEGER)[]"),
@@ -149,6 +150,14 @@ def test_column_of_the_json_type_is_exact_or_refused(text, sql_type, expected):
     data = pa.table({"v": pa.array([text], pa.json_())})
     actual = load_value(data, sql_type, "v::VARCHAR", decimal_separator=",")
     assert actual == (("VARCHAR", [expected]) if expected else InvalidRequestError)
+
+
+def test_deeply_nested_struct_is_loaded():
+    sql_type, value = "VARCHAR", "x"
+    for _ in range(12):
+        sql_type, value = f"STRUCT(a {sql_type}, b VARCHAR)", {"a": value, "b": "y"}
+    actual = convert(pa.table({"v": [repr(value)]}), schema={"v": sql_type})
+    assert actual == convert(pa.table({"v": [value]}))
 
 
 def test_append_checks_the_items_of_the_tables_type():

@@ -66,6 +66,8 @@ def split_text(text: str, sql_type: DuckDBPyType, *, is_strict: bool) -> str:
     )
     sql = f"CASE WHEN NOT {has_escape} THEN {cast(text)} WHEN {is_kept} THEN {cast(text)} "
     sql += f"{json_cases} END"
+    if "JSON[]" in text_type:  # That cast parses and prints each item.
+        sql = f"CASE WHEN {_format_number_test(text)} THEN {sql} END"
     return f"CASE WHEN {_format_quote_test(text, sql_type)} THEN {sql} END" if is_strict else sql
 
 
@@ -79,15 +81,19 @@ def split_json(text: str, sql_type: DuckDBPyType, *, is_strict: bool) -> str:
     text_type = format_text_type(sql_type)
     if not is_strict:
         return f"TRY_CAST(TRY_CAST({text} AS JSON) AS {text_type})"
-    numbers = f"regexp_replace({text}, {quote_literal(_JSON_STRING)}, '', 'g')"
-    is_rounded = f"regexp_matches({numbers}, '{_INEXACT_NUMBER_PATTERN}')"
-    return f"CASE WHEN NOT {is_rounded} THEN TRY({text}::JSON::{text_type}) END"
+    return f"CASE WHEN {_format_number_test(text)} THEN TRY({text}::JSON::{text_type}) END"
 
 
 def mark_json_strings(text: str, sql_type: DuckDBPyType) -> str:
     """Like `split_json`, but each item that was a string ends with `QUOTE_MARKER`."""
     marked = rf"""replace({_mark_strings(text)}, '"' || {QUOTE_MARKER}, '\u0001"')"""
     return split_json(marked, sql_type, is_strict=False)
+
+
+def _format_number_test(text: str) -> str:
+    """Return SQL for whether DuckDB's JSON parser keeps the value of each number in `text`."""
+    numbers = f"regexp_replace({text}, {quote_literal(_JSON_STRING)}, '', 'g')"
+    return f"NOT regexp_matches({numbers}, '{_INEXACT_NUMBER_PATTERN}')"
 
 
 def _mark_strings(text: str) -> str:
@@ -123,7 +129,9 @@ def _create_pattern(sql_type: DuckDBPyType) -> str:
     elif sql_type.id == "struct":
         value = "|".join(dict.fromkeys(children))
         container = rf"""\{{(?:(?:\s*{_STRING}\s*|[^"':,]*):(?:{value}),)*\s*,?\}}"""
-        container += rf"|\((?:(?:{value}),)*\)"
+        # A tuple. With nested fields, the pattern would double at each level.
+        if value == _create_leaf_pattern():
+            container += rf"|\((?:{value},)*\)"
     else:
         container = rf"\[(?:{children[0]},)*\s*,?\]"
     return rf"""\s*(?:{container}|(?i:null)|"[^"']*"|'[^"']*')\s*"""
