@@ -198,7 +198,8 @@ def test_added_column_is_null_in_old_parts_and_writes_none(simulate):
         ("id IN (SELECT 1)", "subquery"),
         ("row_number() OVER () = 1", "window"),
         ("DATE '2026-11-31' IS NOT NULL", "2026-11-31"),
-        ("name = 1", r"failed on a row \(ConversionException\)"),
+        ("name = 1", "would convert text to INTEGER"),
+        ("name::INTEGER = 1", r"failed on a row \(ConversionException\)"),
     ],
 )
 def test_invalid_condition_changes_nothing_and_quotes_no_cell(simulate, where, expected_message):

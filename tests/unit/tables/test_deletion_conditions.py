@@ -38,11 +38,10 @@ COLUMNS = (
         "len(list_filter(codes, lambda code: code = 1)) > 0",
         "party.id = 1",
         "(details->>'id') = 1",
-        "EXISTS (FROM (VALUES (1)) AS t(id) WHERE id = account)",
     ],
 )
 def test_implicit_conversion_of_text_is_refused(condition):
-    with pytest.raises(InvalidRequestError, match=r"needs quotes|subquer"):
+    with pytest.raises(InvalidRequestError, match="needs quotes"):
         check_condition(COLUMNS, condition)
 
 
