@@ -4,10 +4,9 @@ from msgspec import Struct
 
 from consentry.consent.resources.ledger import LedgerResources
 from consentry.ledger.interface import Record
-from consentry.model.encoding import compute_digest, decode
-from consentry.wire.operations import Webhook, WebhookEvent
+from consentry.model.encoding import compute_digest
+from consentry.wire.operations import WebhookEvent
 
-WEBHOOK_GROUP = "webhook"
 NOTIFICATION_GROUP = "notification"
 
 
@@ -19,19 +18,22 @@ class Notification(Struct, frozen=True):
     data: dict[str, str | int]
 
 
-def create_notifications(
-    resources: LedgerResources, events: tuple[WebhookEvent, ...], **data: str | int
+async def create_notifications(
+    resources: LedgerResources,
+    events: tuple[WebhookEvent, ...],
+    occurrence_id: str | None = None,
+    /,
+    **data: str | int,
 ) -> list[Record]:
-    """Return a record for each subscribed webhook. Equal `events` and `data` give equal keys."""
-    records = resources.ledger.list_open_local(WEBHOOK_GROUP)
-    notifications = (
-        Notification(webhook.webhook_id, events, data)
-        for webhook in (decode(record.value, Webhook) for record in records)
-        if not set(events).isdisjoint(webhook.events)
-    )
-    return [
-        resources.create_record(
-            f"{NOTIFICATION_GROUP}/{compute_digest(item)[:32]}", item, group=NOTIFICATION_GROUP
-        )
-        for item in notifications
-    ]
+    """Return a record for each subscribed webhook. Equal arguments give equal keys.
+
+    `occurrence_id` distinguishes events that have the same `data`.
+    """
+    records = []
+    for webhook in await resources.webhook_list.list_webhooks():
+        if not set(events).isdisjoint(webhook.events):
+            item = Notification(webhook.webhook_id, events, data)
+            digest = compute_digest(item if occurrence_id is None else (item, occurrence_id))
+            key = f"{NOTIFICATION_GROUP}/{digest[:32]}"
+            records.append(resources.create_record(key, item, group=NOTIFICATION_GROUP))
+    return records

@@ -7,6 +7,7 @@ import asyncio
 import base64
 import hmac
 import logging
+from dataclasses import dataclass, field
 from datetime import UTC, datetime
 
 import aiohttp
@@ -26,6 +27,8 @@ from consentry.wire.runs import Outcome, get_outcome_key
 _TIMEOUT_SECONDS = 15.0
 _TAKEOVER_SECONDS = 5.0  # For each node that precedes this one
 _RETRY_SECONDS_MAX = 60.0
+_FAILURE_INTERVAL_SECONDS = 0.2  # Limits the retries that a failing receiver gets from one node
+_FIRST_POST_COUNT_MAX = 4  # At once, per webhook
 _DECISION_SECONDS = 0.2  # Reading an outcome earlier would compete with its decision.
 
 _logger = logging.getLogger(__name__)
@@ -42,10 +45,27 @@ def create_headers(secret: str, message_id: str, timestamp: int, body: bytes) ->
     }
 
 
+@dataclass(order=True)
+class _Delivery:
+    """Those that have failed least come first, since a receiver may reject some for good."""
+
+    failure_count: int
+    record: Record = field(compare=False)
+    backoff: Backoff = field(compare=False)
+
+
+@dataclass
+class _Queues:
+    """Separate, so that no retry delays a new notification."""
+
+    first_posts: asyncio.Queue[_Delivery] = field(default_factory=asyncio.Queue)
+    retries: asyncio.Queue[_Delivery] = field(default_factory=asyncio.PriorityQueue)
+
+
 class WebhookSender:
     def __init__(self, resources: LedgerResources) -> None:
         self._resources = resources
-        self._queues: dict[str, asyncio.Queue[Record]] = {}  # By webhook id
+        self._queues: dict[str, _Queues] = {}  # By webhook id
 
     def start(self) -> None:
         ledger = self._resources.ledger
@@ -55,35 +75,40 @@ class WebhookSender:
 
     def _schedule_record(self, record: Record) -> None:
         environment, notification = self._resources.environment, decode(record.value, Notification)
-        if (queue := self._queues.get(notification.webhook_id)) is None:
-            queue = self._queues[notification.webhook_id] = asyncio.Queue()
-            self._resources.tasks.start(self._send_queue(queue))
+        if (queues := self._queues.get(notification.webhook_id)) is None:
+            queues = self._queues[notification.webhook_id] = _Queues()
+            for queue in [queues.retries, *[queues.first_posts] * _FIRST_POST_COUNT_MAX]:
+                self._resources.tasks.start(self._send_queue(queue, queues.retries))
         node_count = len(environment.roster.get_member(environment.member).nodes)
         rank = (int(record.key[-8:], 16) + environment.node.index) % node_count
         delay_seconds = rank * _TAKEOVER_SECONDS + _DECISION_SECONDS * (
             "run_ready" in notification.events
         )
-        asyncio.get_running_loop().call_later(delay_seconds, queue.put_nowait, record)
+        delivery = _Delivery(0, record, Backoff(environment.random, 0.5, _RETRY_SECONDS_MAX))
+        asyncio.get_running_loop().call_later(
+            delay_seconds, queues.first_posts.put_nowait, delivery
+        )
 
-    async def _send_queue(self, queue: asyncio.Queue[Record]) -> None:
-        resources, backoff = self._resources, None
+    async def _send_queue(
+        self, queue: asyncio.Queue[_Delivery], retries: asyncio.Queue[_Delivery]
+    ) -> None:
+        resources, loop = self._resources, asyncio.get_running_loop()
         async with aiohttp.ClientSession(
             timeout=aiohttp.ClientTimeout(_TIMEOUT_SECONDS), cookie_jar=aiohttp.DummyCookieJar()
         ) as session:
             while True:
-                record = await queue.get()
+                delivery = await queue.get()
+                record = delivery.record
                 try:
                     if resources.ledger.get_local(CLOSED_PREFIX + record.key) is None:
                         await self._send_record(session, record)
                         resources.ledger.publish([resources.create_closure(record.key)])
-                        backoff = None
                 except (UnavailableError, aiohttp.ClientError, TimeoutError, UnicodeError) as error:
                     _logger.warning("%s was not delivered: %r", record.key, error)
-                    queue.put_nowait(record)  # Last, so that it blocks no other notification
-                    backoff = backoff or Backoff(
-                        resources.environment.random, 0.5, _RETRY_SECONDS_MAX
-                    )
-                    await backoff.sleep()
+                    delivery.failure_count += 1
+                    loop.call_later(delivery.backoff.get_next_delay(), retries.put_nowait, delivery)
+                    if queue is retries:
+                        await asyncio.sleep(_FAILURE_INTERVAL_SECONDS)
 
     async def _send_record(self, session: aiohttp.ClientSession, record: Record) -> None:
         resources, notification = self._resources, decode(record.value, Notification)

@@ -1,5 +1,6 @@
 """Registers and removes the member's webhooks."""
 
+import asyncio
 import base64
 import secrets
 from collections import Counter
@@ -8,8 +9,9 @@ from urllib.parse import urlsplit
 
 from msgspec.structs import replace
 
-from consentry.consent.outbox import NOTIFICATION_GROUP, WEBHOOK_GROUP, Notification
+from consentry.consent.outbox import NOTIFICATION_GROUP, Notification
 from consentry.consent.resources.ledger import LedgerResources
+from consentry.consent.webhook_list import LEASE_SECONDS, WEBHOOK_GROUP
 from consentry.ledger.interface import Record
 from consentry.ledger.requests import RequestOutcome, add_audit_listener
 from consentry.model.encoding import decode, encode
@@ -73,6 +75,7 @@ class Webhooks:
     async def add_webhook(
         self, user: User, request: WebhookRequest, outcome: RequestOutcome
     ) -> Webhook:
+        """Return once every node's lease on the earlier list has ended."""
         resources = self._resources
 
         async def create_record() -> Record:
@@ -85,7 +88,9 @@ class Webhooks:
             key = get_webhook_key(webhook.webhook_id)
             return resources.create_record(key, webhook, group=WEBHOOK_GROUP)
 
-        return await self._commit_change(outcome, create_record)
+        webhook = await self._commit_change(outcome, create_record)
+        await asyncio.sleep(LEASE_SECONDS)
+        return webhook
 
     async def remove_webhook(self, user: User, webhook_id: str, outcome: RequestOutcome) -> Webhook:
         async def create_closure() -> Record:

@@ -80,7 +80,7 @@ async def commit_outcome(
     record = resources.create_record(get_outcome_key(run_id), proposal)
     appends = (
         replace(record, key=get_proposal_key(run_id)),
-        *create_notifications(resources, ("run_ready", "run_refused"), run_id=run_id),
+        *await create_notifications(resources, ("run_ready", "run_refused"), run_id=run_id),
     )
     await request_outcome.authorize_write(Write((record,), appends))
     (chosen,) = await resources.ledger.decide([record], appends)

@@ -68,6 +68,7 @@ def test_owner_needs_one_read_and_three_writes(seed):
                     "permit": calls[owner, RequestPermit],  # One for each download
                 }
             download_count = calls[OWNERS[0], RequestPermit]  # The client may interrupt one.
+            assert counts[REQUESTER].pop("ListOpen", 0) <= 1  # Renews the lease on the webhooks
             assert counts[REQUESTER].total() <= 8 + 2 * download_count
             del counts[ESCROW]["ReadKeys"]  # One for each chunk after the first
             assert counts[ESCROW].total() <= 3 + 4 * download_count

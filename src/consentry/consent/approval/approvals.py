@@ -349,9 +349,10 @@ class Approvals:
                     entry.contract.attachments,
                     review.expires_at,
                 ),
-                *create_notifications(
+                *await create_notifications(
                     resources,
                     ("review_pending",),
+                    run_id,
                     contract_id=entry.contract_id,
                     requester=entry.contract.requester,
                 ),

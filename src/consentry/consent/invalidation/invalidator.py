@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 
 from consentry.consent.approval.renewals import RENEWAL_GROUP
@@ -30,6 +30,7 @@ class Invalidation:
     dependencies: Sequence[Dependency]
     records: Sequence[Record]  # The guard of each dependent permit names one of their keys
     create_acknowledgment: Callable[[], list[Record]] = list
+    create_notifications: Callable[[], Awaitable[list[Record]]] | None = None
     task: asyncio.Task[None] = field(init=False)  # Ends once nothing more can leave
     closer: PermitCloser | None = field(default=None, init=False)  # Set once `records` are stored
     permit_count: int = field(default=0, init=False)  # The dependent permits that were open
@@ -102,8 +103,14 @@ class Invalidator:
         await older_attempts
         await witness
         records = [*records, *invalidation.create_acknowledgment()]
+
+        async def append_acknowledgment() -> None:
+            # At each try, since a webhook may be added while this node is cut off.
+            create = invalidation.create_notifications
+            await ledger.append([*records, *(await create() if create else ())])
+
         with ledger.expedite_operations():
-            await retry_while_unavailable(random, lambda: ledger.append(records))
+            await retry_while_unavailable(random, append_acknowledgment)
         if get_time() - started_at > _SLOW_SECONDS:
             _logger.warning(
                 "%s was slow: recording=%.2f s, closing=%.2f s, "

@@ -295,14 +295,16 @@ class Revocations:
                 self._create_record(CLOSED_PREFIX + record.key, value),
                 *self._older_attempts.create_markers(record.key),
                 self._holdings.create_pending_deletion(target),
-                *create_notifications(
-                    resources,
-                    ("revocation_acknowledged",),
-                    kind=target.scope.kind,
-                    name=target.scope.name,
-                    generation=target.generation,
-                ),
             ]
+
+        async def create_webhook_records() -> list[Record]:
+            return await create_notifications(
+                resources,
+                ("revocation_acknowledged",),
+                kind=target.scope.kind,
+                name=target.scope.name,
+                generation=target.generation,
+            )
 
         async def request_deletions() -> None:
             await asyncio.shield(invalidation.task)
@@ -314,6 +316,7 @@ class Revocations:
             [target.dependency],
             [record, *create_entry_records(record)],
             create_acknowledgment,
+            create_webhook_records,
         )
         if (running := self._invalidator.invalidate_dependency(invalidation)) is invalidation:
             resources.tasks.start(request_deletions())

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from functools import cached_property
 
 from consentry.consent.rollback.hold import Hold
+from consentry.consent.webhook_list import WebhookList
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.membership.versions import MemberVersions
 from consentry.model.encoding import decode, encode
@@ -45,6 +46,10 @@ class LedgerResources:
     @cached_property
     def versions(self) -> MemberVersions:
         return MemberVersions(self.environment, self.ledger)
+
+    @cached_property
+    def webhook_list(self) -> WebhookList:
+        return WebhookList(self.ledger, self.tasks)
 
     def create_record(
         self, key: str, value: object, *, group: str = "", topic: str = "", subject: str = ""
