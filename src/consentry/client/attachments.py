@@ -8,6 +8,7 @@ from tempfile import TemporaryDirectory
 
 import aiohttp
 
+from consentry.client.endpoint import Endpoint
 from consentry.client.loading.methods import UPLOAD_RATE_MIN_BYTES_PER_SECOND
 from consentry.client.loading.options import ColumnMapping, CsvOptions
 from consentry.client.session import Session
@@ -17,18 +18,30 @@ from consentry.model.errors import InvalidRequestError
 from consentry.wire.attachments import FRAME_BYTES_MAX, FRAME_ROW_COUNT_MAX, FrameInfo
 
 
-async def upload_frame(session: Session, source: object, valid_for: str, key: str | None) -> str:
+async def upload_frame(
+    session: Session, source: object, valid_for: str, key: str | None, keeps_rows: bool = True
+) -> str:
     """Return the id of a frame with the rows of `source`, which is anything that a load accepts."""
     data = await run_in_thread(_encode_frame, source)
     query = {"valid_for": valid_for, "idempotency_key": key or token_hex(16)}
+
+    async def upload_at(endpoint: Endpoint) -> FrameInfo:
+        async def post_file(**options: str) -> FrameInfo:
+            content = aiohttp.BytesIOPayload(io.BytesIO(data), content_type=PARQUET_MEDIA_TYPE)
+            return await endpoint.request(
+                "POST", "/v1/frames", FrameInfo, query=query | options, content=content
+            )
+
+        if not keeps_rows:
+            try:
+                return await post_file(keeps_rows="false")
+            except InvalidRequestError as error:
+                if "'keeps_rows'" not in str(error):  # A node of 0.6.0 lacks the parameter.
+                    raise
+        return await post_file()
+
     info = await session.run(
-        lambda endpoint: endpoint.request(
-            "POST",
-            "/v1/frames",
-            FrameInfo,
-            query=query,
-            content=aiohttp.BytesIOPayload(io.BytesIO(data), content_type=PARQUET_MEDIA_TYPE),
-        ),
+        upload_at,
         session.timeout_seconds + len(data) / UPLOAD_RATE_MIN_BYTES_PER_SECOND,
     )
     return info.frame_id

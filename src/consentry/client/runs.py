@@ -139,7 +139,7 @@ class RunMethods(ClientBase):
         self, contract: Contract | Document, *, attachments: Mapping[str, Any] | None = None
     ) -> Explanation:
         """Return the contract's flows, approvers and expected decisions. Proposes nothing."""
-        contract = await self._attach(contract, attachments, None)
+        contract = await self._attach(contract, attachments, None, keeps_rows=False)
         return await self._session.request(
             "POST", "/v1/explanations", Explanation, content=encode_contract(contract)
         )
@@ -220,6 +220,7 @@ class RunMethods(ClientBase):
         attachments: Mapping[str, Any] | None,
         idempotency_key: str | None,
         timeout_seconds: float | None = None,
+        keeps_rows: bool = True,
     ) -> Contract | Document:
         if not attachments:
             return contract
@@ -230,7 +231,9 @@ class RunMethods(ClientBase):
                 added[name] = AttachmentDraft(run_id=source.run_id)
                 continue
             with reraise_as(InvalidContractError, f"attachments.{name}"):
-                upload = upload_frame(self._session, source, draft.valid_for, idempotency_key)
+                upload = upload_frame(
+                    self._session, source, draft.valid_for, idempotency_key, keeps_rows
+                )
                 added[name] = AttachmentDraft(await upload)
         return replace(draft, attachments=draft.attachments | added)
 

@@ -5,15 +5,16 @@ from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from consentry.consent.resources.data import EngineResources
+from consentry.consent.resources.data import BlobResources
 from consentry.ir.plan import ATTACHED_SCHEMA, Column, TableSchema
 from consentry.model.conversion import suggest_name
-from consentry.model.encoding import decode
+from consentry.model.documents import reraise_as
 from consentry.model.errors import InvalidContractError, NotFoundError
 from consentry.model.identity import User
 from consentry.protocol.attaching import find_widened_term
 from consentry.protocol.issuing import ORIGIN_COUNT_MAX
 from consentry.runs.delivery import Deliveries
+from consentry.runs.frames import FrameStore
 from consentry.runtime.tasks import gather_or_cancel
 from consentry.wire.attachments import (
     AttachedFrame,
@@ -21,10 +22,12 @@ from consentry.wire.attachments import (
     Attachment,
     AttachmentDraft,
     StoredFrame,
-    get_frame_key,
 )
 from consentry.wire.contract import Contract, ContractDraft
 from consentry.wire.runs import ResultReference
+
+# A standing contract may be submitted this long after an attached run with the same `valid_for`.
+_SHORTENING_SECONDS_MAX = 3600.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -33,12 +36,20 @@ class ResolvedAttachment:
     columns: tuple[Column, ...]
     expires_at: float
     result: ResultReference | None = None
+    frame: StoredFrame | None = None
+
+
+def _create_resolved_frame(name: str, frame: StoredFrame) -> ResolvedAttachment:
+    info = frame.info
+    attachment = AttachedFrame(name, info.frame_id, info.row_count, frame.blob.checksum)
+    return ResolvedAttachment(attachment, info.columns, info.expires_at, frame=frame)
 
 
 class AttachmentResolver:
-    def __init__(self, resources: EngineResources, deliveries: Deliveries) -> None:
+    def __init__(self, resources: BlobResources, deliveries: Deliveries) -> None:
         self._resources = resources
         self._deliveries = deliveries
+        self._frames = FrameStore(resources)
 
     async def resolve_attachments(
         self, user: User, draft: ContractDraft
@@ -54,15 +65,29 @@ class AttachmentResolver:
                 return await self._resolve_run(user, name, draft.run_id)
             except NotFoundError as error:
                 raise InvalidContractError(f"attachments.{name}: {error}") from None
-        record = await self._resources.find_decided_record(get_frame_key(draft.frame_id or ""))
-        if record is None or (frame := decode(record.value, StoredFrame)).user != user.name:
+        now = self._resources.environment.get_time()
+        frame = await self._frames.find_frame(draft.frame_id or "", now)
+        if frame is None or frame.user != user.name:
             raise InvalidContractError(
                 f"attachments.{name}: {user.name} has uploaded no frame {draft.frame_id!r}"
             )
-        if (info := frame.info).expires_at <= self._resources.environment.get_time():
+        if frame.info.expires_at <= now:
             raise InvalidContractError(f"attachments.{name}: the frame expired; attach it again")
-        attachment = AttachedFrame(name, info.frame_id, info.row_count, frame.blob.checksum)
-        return ResolvedAttachment(attachment, info.columns, info.expires_at)
+        return _create_resolved_frame(name, frame)
+
+    async def renew_frames(
+        self, resolved: list[ResolvedAttachment], valid_until: float
+    ) -> list[ResolvedAttachment]:
+        """Return `resolved` with frames that are valid until `valid_until`."""
+        renewed = []
+        for item in resolved:
+            if item.frame is not None and item.expires_at < valid_until:
+                name = item.attachment.name
+                with reraise_as(InvalidContractError, f"attachments.{name}"):
+                    frame = await self._frames.renew_frame(item.frame, valid_until)
+                item = _create_resolved_frame(name, frame)
+            renewed.append(item)
+        return renewed
 
     async def _resolve_run(self, user: User, name: str, run_id: str) -> ResolvedAttachment:
         """A function chooses its result's columns, so only a delivery may disclose them."""
@@ -116,11 +141,19 @@ def get_attached_schema(resolved: Sequence[ResolvedAttachment], name: str) -> Ta
 
 
 def bind_attachments(contract: Contract, resolved: list[ResolvedAttachment]) -> Contract:
-    """Return `contract` with its attachments, which it must not outlast."""
+    """Return `contract` with its attachments. It must not outlast an attached run."""
+    runs = [item for item in resolved if item.result is not None]
+    for item in runs:
+        if contract.is_parent and item.expires_at < contract.expires_at - _SHORTENING_SECONDS_MAX:
+            raise InvalidContractError(
+                f"attachments.{item.attachment.name}: the run expires in "
+                f"{item.expires_at - contract.created_at:.0f}s, and would end this standing "
+                "contract early. Lower valid_for, or compute the run with a longer one"
+            )
     contract = replace(
         contract,
         attachments=tuple(item.attachment for item in resolved),
-        expires_at=min([contract.expires_at, *(item.expires_at for item in resolved)]),
+        expires_at=min([contract.expires_at, *(item.expires_at for item in runs)]),
     )
     for item in resolved:
         terms = item.result.terms if item.result else None

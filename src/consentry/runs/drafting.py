@@ -83,11 +83,16 @@ class Drafter:
     def _handle_prestart(self, peer: Peer, request: PrestartForkServer) -> None:
         self._resources.engine.prestart_fork_server()
 
-    async def create_contract(self, user: User, draft: ContractDraft) -> SignedContract:
+    async def create_contract(
+        self, user: User, draft: ContractDraft, *, is_preview: bool = False
+    ) -> SignedContract:
+        """A preview renews no frame, so it must not be proposed."""
         with attribute_work(f"{self._resources.member}/{user.name}"):
-            return await self._create_contract(user, draft)
+            return await self._create_contract(user, draft, is_preview)
 
-    async def _create_contract(self, user: User, draft: ContractDraft) -> SignedContract:
+    async def _create_contract(
+        self, user: User, draft: ContractDraft, is_preview: bool
+    ) -> SignedContract:
         resources, member = self._resources, self._resources.member
         started_at = asyncio.get_running_loop().time()
         attached = await self._attachments.resolve_attachments(user, draft)
@@ -164,6 +169,9 @@ class Drafter:
             nonce=resources.environment.create_id(),
         )
         contract = bind_attachments(contract, attached) if attached else contract
+        if attached and not is_preview:
+            attached = await self._attachments.renew_frames(attached, contract.expires_at)
+            contract = replace(contract, attachments=tuple(item.attachment for item in attached))
         if flows.tokens is not None:
             holders = list_key_holders(contract)
             candidates = [name for name in candidates if name not in holders] or candidates

@@ -1,6 +1,6 @@
 """Replicated blobs and table snapshots, as the protocol packages use them."""
 
-from collections.abc import Sequence
+from collections.abc import AsyncIterable, Sequence
 from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Protocol
@@ -12,6 +12,18 @@ from consentry.workers.interface import Scan
 
 class BlobStore(Protocol):
     """Files at `<blob directory>/<blob_id>`, replicated to every node of the member."""
+
+    async def check_space(self, byte_count: int) -> None:
+        """Raise `InsufficientStorageError` if `byte_count` would take a node's reserve."""
+
+    async def receive(self, blob_id: str, chunks: AsyncIterable[bytes]) -> None:
+        """Write `chunks` to a new, uncommitted file."""
+
+    async def describe(self, blob_id: str) -> Blob:
+        """Compute the size and checksum of an uncommitted file."""
+
+    async def discard(self, blob_id: str) -> None:
+        """Remove an uncommitted file."""
 
     async def commit(self, blob: Blob, expires_at: float | None = None) -> None:
         """Sync the local file, and return once a majority of nodes has synced it.

@@ -4,21 +4,21 @@ import asyncio
 from collections.abc import AsyncIterator
 
 from blake3 import blake3
+from msgspec.structs import replace
 
 from consentry.contracts.table_rules import PARQUET_MEDIA_TYPE
-from consentry.ledger.interface import Record
 from consentry.model.durations import parse_duration
-from consentry.model.encoding import decode, encode
+from consentry.model.encoding import encode
 from consentry.model.errors import CorruptFileError, InvalidRequestError
 from consentry.node.api.routing import Call, Router
 from consentry.node.api.tables import iter_body
+from consentry.runs.frames import SUBMISSION_SECONDS, FrameStore
 from consentry.wire.api import Name
-from consentry.wire.attachments import FRAME_BYTES_MAX, FrameInfo, StoredFrame, get_frame_key
+from consentry.wire.attachments import FRAME_BYTES_MAX, FrameInfo, StoredFrame
 from consentry.wire.storage import PartDescription
 
 router = Router()
 
-_SUBMISSION_SECONDS = 3600.0  # A contract that follows within this time has its whole `valid_for`
 _VALIDITY_SECONDS_MAX = 366 * 86400
 
 
@@ -31,12 +31,16 @@ _VALIDITY_SECONDS_MAX = 366 * 86400
     request_media_type=PARQUET_MEDIA_TYPE,
 )
 async def upload_frame(
-    call: Call, valid_for: Name = "24h", idempotency_key: Name | None = None
+    call: Call,
+    valid_for: Name = "24h",
+    idempotency_key: Name | None = None,
+    keeps_rows: bool = True,
 ) -> FrameInfo:
     """Store a Parquet or CSV file of up to a million rows, for the user's own contracts.
 
     A contract names it under `attachments`. It is deleted an hour after `valid_for`. The same
-    `idempotency_key` and content return the same frame.
+    `idempotency_key` and content return the same frame. With `keeps_rows=false`, only its
+    columns and row count are stored, which suffice for an explanation.
     """
     context, hasher = call.context, blake3()
     if not 0 < (validity_seconds := parse_duration(valid_for)) <= _VALIDITY_SECONDS_MAX:
@@ -61,17 +65,18 @@ async def upload_frame(
         )
         if (blob := await blobs.describe(blob_id)).checksum != checksum or not has_upload:
             raise CorruptFileError(f"the disk of {context.environment.node} has changed the frame")
-        now = context.environment.get_time()
-        await blobs.commit(blob, expires_at := now + validity_seconds + _SUBMISSION_SECONDS)
     except BaseException:
         await asyncio.shield(blobs.discard(blob_id))
         raise
     # Keyed, because approvers see the id and must not be able to test a guess of the content.
     identity = ("frame", call.user.name, idempotency_key or call.request_id or blob_id)
-    frame_id = context.signer.derive_lasting_key(encode((*identity, hasher.hexdigest()))).hex()[:32]
+    secret = encode((*identity, hasher.hexdigest(), *(() if keeps_rows else ("description",))))
+    frame_id = context.signer.derive_lasting_key(secret).hex()[:32]
+    valid_until = context.environment.get_time() + validity_seconds
+    expires_at = valid_until + SUBMISSION_SECONDS
     info = FrameInfo(frame_id, description.columns, description.row_count, expires_at)
-    value = encode(StoredFrame(info, call.user.name, blob))
-    (record,) = await context.ledger.decide([Record(get_frame_key(frame_id), value, now)])
-    if (chosen := decode(record.value, StoredFrame)).blob != blob:
-        await blobs.delete(blob)
-    return chosen.info
+    frame, frames = StoredFrame(info, call.user.name, blob), FrameStore(context.services.resources)
+    if not keeps_rows:
+        return (await frames.store_description(frame)).info
+    # Not the id of a renewal, since a repeated submission must name the same frame.
+    return replace((await frames.store_frame(frame, valid_until)).info, frame_id=frame_id)
