@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 import duckdb
 from duckdb.sqltypes import DuckDBPyType
 
+from consentry.ir.columns import Column
 from consentry.model.errors import InvalidRequestError
 
 _SELECT_PREFIX = "SELECT "
@@ -171,6 +172,17 @@ def list_text_operands(
 def bind_expression(connection: duckdb.DuckDBPyConnection, relation: str, sql: str) -> DuckDBPyType:
     """Return the type of the expression `sql` over `relation`. Raises `duckdb.Error`."""
     return connection.sql(f"SELECT {format_expression(sql)} FROM {relation}").types[0]
+
+
+def parse_column_type(connection: duckdb.DuckDBPyConnection, column: Column) -> DuckDBPyType:
+    """Return the type that DuckDB has read for `column`, unless SQL has no name for it."""
+    try:
+        return connection.sqltype(column.type)
+    except duckdb.Error:
+        raise InvalidRequestError(
+            f"column {column.name!r} has the type {column.type[:200]}, which SQL cannot express. "
+            "Give each field of a struct a name"
+        ) from None
 
 
 def parse_type(connection: duckdb.DuckDBPyConnection, type_name: str) -> DuckDBPyType:

@@ -9,6 +9,7 @@ import duckdb
 import pyarrow
 from blake3 import blake3
 
+from consentry.columnar.expressions import parse_column_type
 from consentry.columnar.parquet_checks import (
     check_page_checksums,
     find_inexact_columns,
@@ -51,14 +52,8 @@ def describe_part(path: str) -> PartDescription:
         except (duckdb.Error, pyarrow.ArrowException) as error:
             cause = str(error).splitlines()[0].replace(path, "part")
             raise InvalidRequestError(f"the part is not a valid Parquet file: {cause}") from None
-        for name, type_name, *_ in rows:
-            try:
-                cursor.sqltype(type_name)
-            except duckdb.Error:
-                raise InvalidRequestError(
-                    f"column {name!r} has the type {type_name[:200]}, which SQL cannot express. "
-                    "Give each field of a struct a name"
-                ) from None
+        for column in description.columns:
+            parse_column_type(cursor, column)
     return description
 
 

@@ -40,7 +40,7 @@ from consentry.client.loading.target_types import resolve_type_ids
 from consentry.columnar.part_options import choose_part_options
 from consentry.contracts.table_rules import PART_BYTES_TARGET, PART_ROWS_TARGET
 from consentry.model.errors import InvalidRequestError
-from consentry.model.sql import quote_literal
+from consentry.model.sql import quote_identifier, quote_literal
 from consentry.wire.storage import TableInfo
 
 _BATCH_ROW_COUNT = 8192
@@ -193,9 +193,22 @@ def _encode_table(
     try:
         cursor.execute(f"COPY part TO {quote_literal(url)} ({options})")
         return bytes(file_system.cat_file(url))
+    except duckdb.InvalidInputException:
+        for name in table.column_names:
+            _check_map_keys(cursor, name)
+        raise
     finally:
         with suppress(FileNotFoundError):
             file_system.rm_file(url)
+
+
+def _check_map_keys(cursor: duckdb.DuckDBPyConnection, name: str) -> None:
+    """DuckDB's own error names no column."""
+    try:
+        cursor.execute(f"SELECT max(hash({quote_identifier(name)})) FROM part").fetchall()
+    except duckdb.InvalidInputException as error:
+        if "duplicate key" in str(error):
+            raise InvalidRequestError(f"column {name!r} has a map with a repeated key") from None
 
 
 def _split_batch(batch: pyarrow.RecordBatch) -> Iterator[pyarrow.RecordBatch]:

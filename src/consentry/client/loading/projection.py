@@ -46,7 +46,7 @@ from consentry.client.loading.time_zones import (
     check_time_zone,
     convert_local_time,
 )
-from consentry.columnar.expressions import parse_type
+from consentry.columnar.expressions import parse_column_type, parse_type
 from consentry.contracts.table_rules import UNDETERMINED_TYPE, check_column_names, unite_columns
 from consentry.ir.plan import Column
 from consentry.model.errors import InvalidRequestError
@@ -108,7 +108,7 @@ class Projection:
                     f"column {column.name!r}: Parquet cannot store {column.type} exactly. Declare "
                     "the column as DECIMAL(38,0) in schema"
                 )
-        type_ids = {self._connection.sqltype(column.type).id for column in self.columns}
+        type_ids = {parse_column_type(self._connection, column).id for column in self.columns}
         for output, column in zip(self._outputs, self.columns, strict=True):
             if output.target_type is None and output.index not in self._source.decimal_indexes:
                 self._check_inferred_type(output, column.type, bool(type_ids & DATE_TYPE_IDS))
