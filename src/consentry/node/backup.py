@@ -67,10 +67,12 @@ def copy_node_directory(source: Path, destination: Path) -> list[str]:
         raise InvalidRequestError(f"{destination} is inside {source}")
     create_empty_directory(destination)
     try:
-        is_running = _copy_files(source, destination, len(config.api_urls))
+        is_running, has_all_frames = _copy_files(source, destination, len(config.api_urls))
         destination.chmod(0o700)
         sync_tree(destination)  # Linux reports a failed write to one sync only.
         missing_paths = _mark_and_verify_copy(destination, config, is_running)
+        if not has_all_frames:
+            missing_paths.add(LEDGER_FILE_NAME)
     except sqlite3.Error as error:
         path = destination / LEDGER_FILE_NAME
         raise UnavailableError(f"cannot copy the ledger to {path}: {error}") from error
@@ -81,8 +83,8 @@ def copy_node_directory(source: Path, destination: Path) -> list[str]:
     return sorted(missing_paths)
 
 
-def _copy_files(source: Path, destination: Path, node_count: int) -> bool:
-    """Return whether the node in `source` is running."""
+def _copy_files(source: Path, destination: Path, node_count: int) -> tuple[bool, bool]:
+    """Return whether the node in `source` is running, and whether its whole redo log was copied."""
     excluded = [ABANDONED_DIRECTORY_NAME, CONFIG_FILE_NAME, ENGINE_DIRECTORY_NAME, LOCK_FILE_NAME]
     excluded.append(f"*{INDEX_DIRECTORY_SUFFIX}")  # Key indexes, which a node builds again
 
@@ -103,14 +105,18 @@ def _copy_files(source: Path, destination: Path, node_count: int) -> bool:
             for _ in range(_LEDGER_COPY_COUNT_MAX):
                 for path in destination.glob(f"{LEDGER_FILE_NAME}*"):
                     path.unlink()
-                copy_running_database(source / LEDGER_FILE_NAME, destination / LEDGER_FILE_NAME)
+                has_all_frames = copy_running_database(
+                    source / LEDGER_FILE_NAME, destination / LEDGER_FILE_NAME
+                )
                 copy_tree()
-                if not asyncio.run(_lacks_table_records(destination, node_count)):
+                if has_all_frames and not asyncio.run(
+                    _lacks_table_records(destination, node_count)
+                ):
                     break
                 time.sleep(_POLL_SECONDS)
-            return True
+            return True, has_all_frames
         copy_tree()
-    return False
+    return False, True
 
 
 async def _lacks_table_records(directory: Path, node_count: int) -> bool:
@@ -144,7 +150,10 @@ def _mark_and_verify_copy(directory: Path, config: NodeConfig, is_running: bool)
         if database.corruption is not None:
             database.delete_corrupt_records()
     missing_paths = asyncio.run(list_missing_files(directory, config, was_initialized, is_running))
-    if database.corruption is not None:
+    # A node, unlike a backup, has a lock file. It is uninitialized from the loss of a frame, a
+    # restore or its replacement until the end of its recovery.
+    is_recovering = not was_initialized and (config.directory / LOCK_FILE_NAME).exists()
+    if database.corruption is not None or is_recovering:
         missing_paths.add(LEDGER_FILE_NAME)
     return missing_paths
 

@@ -354,8 +354,12 @@ def redact_database(path: Path) -> None:
     open_database(path, node_count).close()
 
 
-def copy_running_database(source: Path, destination: Path) -> None:
-    """Copy the replica `source` while its node writes to it. The copy has every synced write."""
+def copy_running_database(source: Path, destination: Path) -> bool:
+    """Copy the replica `source` while its node writes to it.
+
+    Returns True if the copy has every synced write. False means that the replay stopped before the
+    last frame, because a frame is corrupt or was written during the read.
+    """
     log_paths, wal_path = _list_log_paths(source), Path(f"{source}-wal")
     with log_paths[0].open("rb") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_SH)  # The node now only appends to the WAL.
@@ -373,6 +377,7 @@ def copy_running_database(source: Path, destination: Path) -> None:
     with closing(_connect(destination, _WRITER_CACHE_KIB, 0)) as connection:
         log = RedoLog(connection, logs)
         apply_changes(connection, log.pending_rows, log.frame_id)
+    return not any(map(log.has_later_frame, logs))
 
 
 def initialize_database(path: Path, node_count: int) -> None:
