@@ -3,11 +3,19 @@
 Ledger records are immutable, so a migration can only add to them.
 """
 
+from functools import partial
+from typing import get_args
+
 from msgspec.structs import replace
 
 from consentry.consent.resources.ledger import LedgerResources
+from consentry.consent.rollback.witnessed_revocations import create_entry_records
+from consentry.consent.rollback.witnesses import Witnesses
 from consentry.consent.scopes import REVOCATION_GROUP, get_generation
+from consentry.ledger.interface import Record
 from consentry.model.encoding import decode
+from consentry.runtime.tasks import retry_while_unavailable
+from consentry.wire.consent import ScopeKind
 from consentry.wire.records import (
     AUDIT_TOPIC,
     ScopeGeneration,
@@ -15,6 +23,8 @@ from consentry.wire.records import (
     get_scope_kind_prefix,
     get_scope_prefix,
 )
+
+_BATCH_SIZE = 500
 
 
 def migrate_purpose_revocations(resources: LedgerResources) -> None:
@@ -47,3 +57,33 @@ def migrate_purpose_revocations(resources: LedgerResources) -> None:
                 for item in (ScopeGeneration(scope, number) for number in numbers)
             ]
             ledger.publish([*copies, resources.create_record(marker_key, None)])
+
+
+def migrate_unlisted_revocations(resources: LedgerResources, witnesses: Witnesses) -> None:
+    """Add the scopes that a release up to 0.5.0 revoked to the list that witnesses carry.
+
+    This runs at every start, since release 0.6.0 did not, and a restore can undo it.
+    """
+    ledger, last_records = resources.ledger, {}
+    for kind in sorted(set(get_args(ScopeKind)) - {"contract"}):
+        records = ledger.list_records_local(AUDIT_TOPIC, get_scope_kind_prefix(kind))
+        for record in sorted(records, key=lambda item: item.key):
+            last_records[decode(record.value, ScopeRecord).target.scope] = record
+    entries = [
+        entry
+        for scope, record in last_records.items()
+        if scope == scope.fold_case() and get_generation(scope, record)[1]
+        for entry in create_entry_records(record)
+        if ledger.get_local(entry.key) is None
+    ]
+    if entries:
+        resources.tasks.start(_append_and_witness(resources, witnesses, entries))
+
+
+async def _append_and_witness(
+    resources: LedgerResources, witnesses: Witnesses, records: list[Record]
+) -> None:
+    for start in range(0, len(records), _BATCH_SIZE):
+        append = partial(resources.ledger.append, records[start : start + _BATCH_SIZE])
+        await retry_while_unavailable(resources.environment.random, append)
+    await witnesses.publish()

@@ -41,7 +41,7 @@ from consentry.escrow.admission import Admission, EscrowLimits
 from consentry.escrow.services import start_escrow
 from consentry.escrow.store.hosted import HostedObjects
 from consentry.ledger.interface import Ledger
-from consentry.node.migrations import migrate_purpose_revocations
+from consentry.node.migrations import migrate_purpose_revocations, migrate_unlisted_revocations
 from consentry.node.webhook_sender import WebhookSender
 from consentry.node.webhooks import Webhooks
 from consentry.owner.fragments import FragmentSender
@@ -173,6 +173,7 @@ class Services:
             self.erasures.start,
             self.revocations.start,
             partial(migrate_purpose_revocations, resources),
+            partial(migrate_unlisted_revocations, resources, self.witnesses),
             self.deliveries.start,
             self.leases.start,
             self.webhooks.start,

@@ -6,7 +6,7 @@ Contracts are not listed, because a hold voids all earlier ones. See docs/recove
 import logging
 from contextlib import suppress
 
-from msgspec import Struct
+from msgspec import DecodeError, Struct
 from nacl.exceptions import CryptoError
 from nacl.secret import SecretBox
 
@@ -25,7 +25,7 @@ from consentry.wire.records import (
     ScopeRecord,
     get_scope_prefix,
 )
-from consentry.wire.signing import UNREVOKED_KEYS, Signed, UnusableKeyError
+from consentry.wire.signing import Signed, decode_document
 
 LIST_BYTES_MAX = 128 * 1024
 # The latest list would not do: a concurrent one may have been read before a revocation.
@@ -90,14 +90,17 @@ async def create_revocation_list(resources: PeerResources) -> Signed:
 
 
 async def restore_revocations(resources: PeerResources, signed: Signed, keeper: str) -> None:
-    """Revoke each listed scope whose revocation the ledger lacks. No peer can forge a list."""
-    values = []
-    with suppress(PermissionDeniedError, UnusableKeyError, CryptoError):
-        if signed.member == resources.member:
-            document = resources.signer.verify(signed, RevocationList, UNREVOKED_KEYS)
-            text = _create_box(resources).decrypt(document.ciphertext)
-            values = decode(text.rstrip(b"\x00")[:-1], list[bytes])
-    for entry in (decode(value, _Entry) for value in values):
+    """Revoke each listed scope whose revocation the ledger lacks.
+
+    The storage key authenticates a list, so no peer can forge one. Its signature is ignored, since
+    the signing key may have been revoked or lost, and a list can only make the member refuse more.
+    """
+    entries = []
+    with suppress(PermissionDeniedError, CryptoError, DecodeError):
+        text = _create_box(resources).decrypt(decode_document(signed, RevocationList).ciphertext)
+        values = decode(text.rstrip(b"\x00")[:-1], list[bytes])
+        entries = [decode(value, _Entry) for value in values]
+    for entry in entries:
         record = await resources.find_record(entry.target.revocation_key)
         if record is None or record.time != entry.time:  # A later history may reuse the key.
             await _restore_revocation(resources, entry, keeper)
