@@ -133,6 +133,7 @@ def revoke_node(
     """Make every member refuse the stolen nodes INDEX, and replace the keys of the other nodes.
 
     The default profile is DIRECTORY/admin.toml. Repeat the command until it exits with 0.
+    After `replace-node`, it revokes the replacement.
     """
     from consentry.cli.keys import rotate_member_keys
 

@@ -9,11 +9,12 @@ from typing import BinaryIO, TypeVar
 
 import msgspec
 from msgspec import Raw, Struct
+from msgspec.structs import replace
 
 from consentry.model.encoding import decode
 from consentry.model.errors import ConsentryError, PermissionDeniedError
 from consentry.model.identity import KeyState, MemberInfo, Roster
-from consentry.model.membership import verify_member_document
+from consentry.model.membership import merge_keys, verify_member_document
 from consentry.wire.audit_export import (
     EXPORT_FORMAT_VERSION,
     EvidenceLine,
@@ -210,13 +211,14 @@ def _verify_integrity(
 
 
 def _adopt_documents(documents: Iterable[MemberInfo], signers: _Signers) -> None:
-    """Replace each member file by a later document that its root has signed."""
+    """Add the keys of each later document that the root of a member file has signed."""
     for document in documents:
         roster = signers.get(document.name, {}).get(document.verify_key)
         if roster and (trusted := roster.get_member(document.name)).version < document.version:
             with suppress(PermissionDeniedError):
                 verify_member_document(document, trusted)
-                roster.replace_members([document])
+                keys = merge_keys([trusted, document])  # A document lists only the latest keys.
+                roster.replace_members([replace(document, keys=keys)])
 
 
 def _verify_document(

@@ -1,5 +1,6 @@
 """Member files, and the roster as the HTTP API presents it."""
 
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import Annotated
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 from consentry.model.encoding import compute_digest, encode
 from consentry.model.errors import ConflictError, InvalidRequestError, PermissionDeniedError
 from consentry.model.files import read_versioned_file, write_versioned_file
-from consentry.model.identity import MemberInfo
+from consentry.model.identity import MemberInfo, NodeKey
 
 MEMBER_FILE_BYTES_MAX = 64 * 1024
 KEY_COUNT_MAX = 200  # In one member's document
@@ -75,10 +76,13 @@ class LostNodes(Struct, frozen=True, forbid_unknown_fields=True):
 class KeyStatus(Struct, frozen=True):
     document: MemberInfo
     unconfirmed_members: tuple[str, ...]  # They may still accept keys that `document` has ended
+    # Of this member and by its root, but with keys or ends of keys that `document` lacks
+    diverged_documents: tuple[MemberInfo, ...] = ()
+    may_be_outdated: bool = False  # A restore may have lost later versions, which peers have
 
 
 class SealedCredentials(Struct, frozen=True, forbid_unknown_fields=True):
-    """A node's new keys, encrypted for each of the keys that it may have now."""
+    """A node's new keys, encrypted for several keys that it may have now."""
 
     ciphertexts: Annotated[tuple[bytes, ...], Meta(max_length=KEY_COUNT_MAX)]
 
@@ -111,6 +115,53 @@ def verify_successor(document: MemberInfo, current: MemberInfo) -> None:
             f"the document has {len(document.nodes)} node(s), but this node is one of "
             f"{len(current.nodes)}; only `consentry member resize` changes that"
         )
+    if document.version > current.version:
+        check_not_diverged(document, current)
+
+
+def is_successor(document: MemberInfo, previous: MemberInfo) -> bool:
+    """Return whether `document` is `previous`, or is later and keeps its keys and their ends.
+
+    A root that signs from a restored `identity.json` produces later versions that do not.
+    """
+    if document.version <= previous.version:
+        return document == previous or document.version == previous.version == 0
+    keys = {(key.key_id, key.index, key.verify_key): key for key in document.list_keys()}
+    is_truncated = len(document.keys) >= KEY_COUNT_MAX
+    for old_key in previous.list_keys():
+        if (key := keys.get((old_key.key_id, old_key.index, old_key.verify_key))) is None:
+            if not (is_truncated and old_key.first_version <= document.keys[0].first_version):
+                return False
+        elif _rank_key_state(key) < _rank_key_state(old_key):
+            return False
+    return True
+
+
+def are_diverged(first: MemberInfo, second: MemberInfo) -> bool:
+    return not (is_successor(first, second) or is_successor(second, first))
+
+
+def check_not_diverged(document: MemberInfo, known: MemberInfo) -> None:
+    if are_diverged(document, known):
+        raise ConflictError(
+            f"version {document.version} of the document of {document.name} contradicts its "
+            f"recorded version {known.version}. It was signed from an outdated identity.json, "
+            f"which `consentry member rotate-keys` at {document.name} repairs"
+        )
+
+
+def merge_keys(documents: Iterable[MemberInfo]) -> tuple[NodeKey, ...]:
+    """Return every key of `documents`, oldest first. A key that one of them ends stays ended.
+
+    Of two keys with one id, the one that was created first comes last, so that it verifies.
+    """
+    keys = sorted((key for item in documents for key in item.list_keys()), key=_rank_key_state)
+    merged = {(key.key_id, key.index, key.verify_key): key for key in keys}.values()
+    return tuple(sorted(merged, key=lambda k: (k.first_version, k.index, -(k.created_at or 0))))
+
+
+def _rank_key_state(key: NodeKey) -> tuple[bool, bool]:
+    return key.is_revoked, key.end_version is not None
 
 
 def compute_member_fingerprint(member: MemberInfo) -> str:

@@ -1,9 +1,14 @@
 """The operator's directory for one member: its authority, its public file and its new nodes."""
 
-from collections.abc import Sequence
+import fcntl
+import os
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 
-from consentry.model.errors import NotFoundError
+from msgspec.structs import replace
+
+from consentry.model.errors import ConflictError, NotFoundError
 from consentry.model.files import read_versioned_file, sync_tree, write_file, write_versioned_file
 from consentry.model.membership import write_member_file
 from consentry.node.config import CERTIFICATE_FILE_NAME
@@ -37,6 +42,21 @@ class MemberDirectory:
         sync_tree(self.path)
         return identity
 
+    @contextmanager
+    def lock_identity(self) -> Iterator[MemberIdentity]:
+        """Yield the identity, which no other process changes until the context ends."""
+        self.load_identity()  # Refuses a directory that is not a member's
+        with open(
+            os.open(self.path / "identity.lock", os.O_WRONLY | os.O_CREAT, 0o600), "w"
+        ) as file:
+            try:
+                fcntl.lockf(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except (BlockingIOError, PermissionError):
+                raise ConflictError(
+                    f"another `consentry member` command uses {self.path}; wait until it has ended"
+                ) from None
+            yield self.load_identity()
+
     def load_identity(self) -> MemberIdentity:
         if not self._identity_path.exists():
             raise NotFoundError(
@@ -46,7 +66,9 @@ class MemberDirectory:
 
     def renew_certificates(self) -> list[Path]:
         """Issue a new key and certificate for each node, and return their files, by index."""
-        identity = self.load_identity()
+        with self.lock_identity() as identity:
+            if identity.unissued_indexes:  # A certificate suffices for a connection.
+                self.store_identity(replace(identity, unissued_indexes=()))
         paths = []
         for index in range(len(identity.endpoints)):
             path = self.path / "renewed" / f"node_{index}" / CERTIFICATE_FILE_NAME
@@ -60,13 +82,14 @@ class MemberDirectory:
         self, index: int, output_directory: Path, endpoint: Endpoint | None
     ) -> MemberIdentity:
         """Create an empty node with the identity `index`, at `endpoint` if it has moved."""
-        identity = self.load_identity()
-        if endpoint is not None:
-            identity = identity.move_node(index, endpoint)
-        roster = [identity.info]
-        write_node_directory(output_directory, identity, index, roster, is_first_start=False)
-        sync_tree(output_directory)
-        self.store_identity(identity)
+        with self.lock_identity() as identity:
+            identity = identity.record_replacement(index)
+            if endpoint is not None:
+                identity = identity.move_node(index, endpoint)
+            roster = [identity.info]
+            write_node_directory(output_directory, identity, index, roster, is_first_start=False)
+            sync_tree(output_directory)
+            self.store_identity(identity)
         return identity
 
     def store_identity(self, identity: MemberIdentity) -> None:

@@ -3,7 +3,7 @@
 import secrets
 import time
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 
 from msgspec import Struct, structs
@@ -17,6 +17,8 @@ from consentry.model.membership import (
     KEY_COUNT_MAX,
     SealedCredentials,
     encode_for_signature,
+    is_successor,
+    merge_keys,
     verify_member_document,
 )
 from consentry.node import config
@@ -30,6 +32,9 @@ from consentry.node.config import ListenAddresses, MemberSecrets
 from consentry.node.credentials import NodeCredentials, seal_credentials
 from consentry.node.roster_store import check_member, write_bootstrap_roster
 from consentry.transport.addresses import join_address
+
+_SEALED_KEY_COUNT = 4  # Each ciphertext contains the document, which has up to 32 KiB
+_SKIPPED_VERSION_MAX = 9 * 10**7  # Versions end at 10**8
 
 
 class Endpoint(Struct, frozen=True):
@@ -70,6 +75,7 @@ class MemberIdentity(Struct, frozen=True):
     signature: bytes = b""
     signing_keys: tuple[bytes, ...] = ()  # Of each node's latest key; empty if they share one
     revoked_indexes: tuple[int, ...] = ()  # Until their revocation is acknowledged
+    unissued_indexes: tuple[int, ...] = ()  # Those of them whose latest key no node has received
 
     def __repr__(self) -> str:
         return f"MemberIdentity(name={self.name!r})"
@@ -128,6 +134,24 @@ class MemberIdentity(Struct, frozen=True):
                 "restore the nodes, and end their keys with `consentry member rotate-keys`"
             )
 
+    def record_replacement(self, index: int) -> "MemberIdentity":
+        """Note that a new node gets the latest key of `index`, which a revocation must then end."""
+        if index not in self.revoked_indexes:
+            return self
+        return self._sign_version(  # The version also outdates every backup of this identity.
+            self._next_version,
+            revoked_indexes=tuple(item for item in self.revoked_indexes if item != index),
+            unissued_indexes=tuple(item for item in self.unissued_indexes if item != index),
+        )
+
+    def skip_lost_versions(self) -> "MemberIdentity":
+        """Return a base for `add_keys` whose version exceeds any that a restore has lost.
+
+        Peers refuse a certificate below the versions that they know, and a key's id is its version.
+        """
+        minute_count = min(int(time.time() // 60), _SKIPPED_VERSION_MAX)
+        return structs.replace(self, version=max(self.version, minute_count))
+
     def add_keys(self, revoked_indexes: Collection[int] = ()) -> "MemberIdentity":
         """Give every node another key, and revoke the active ones of `revoked_indexes`."""
         version = self._next_version
@@ -153,6 +177,7 @@ class MemberIdentity(Struct, frozen=True):
             signing_keys=signing_keys,
             secrets=structs.replace(self.secrets, data_key=secrets.token_bytes(32)),
             revoked_indexes=tuple(sorted(revoked_indexes)),
+            unissued_indexes=tuple(sorted(revoked_indexes)),
         )
 
     def retire_keys(self) -> "MemberIdentity":
@@ -175,17 +200,22 @@ class MemberIdentity(Struct, frozen=True):
         ]
         return self._append_keys(old_keys, tuple(endpoints), ())
 
-    def follow_document(self, document: MemberInfo) -> "MemberIdentity":
-        """Return `self`, or if it is from a backup older than `document`, a base for `add_keys`."""
-        if document.version < max(self.version, 2) or document == self.info:
+    def follow_documents(self, documents: Iterable[MemberInfo]) -> "MemberIdentity":
+        """Return `self`, or if it does not succeed all `documents`, a base for `add_keys`."""
+        info = self.info
+        unknown = [item for item in documents if not is_successor(info, item)]
+        if not unknown:
             return self
-        verify_member_document(document, self.info)
-        if document.nodes != self.info.nodes:
-            raise ConflictError(
-                f"identity.json has other addresses than version {document.version} of the "
-                "member's document; use a later backup of it, or correct its `endpoints`"
-            )
-        return structs.replace(self, version=document.version, keys=document.keys)
+        for document in unknown:
+            verify_member_document(document, info)
+        version = max(item.version for item in (info, *unknown))
+        keys = tuple(  # A lost resize has had other nodes.
+            structs.replace(key, end_version=key.end_version or version + 1)
+            if key.index >= len(self.endpoints)
+            else key
+            for key in merge_keys([info, *unknown])
+        )
+        return structs.replace(self, version=version, keys=keys[-KEY_COUNT_MAX:])
 
     def get_node_secrets(self, index: int) -> MemberSecrets:
         if not self.signing_keys:
@@ -199,14 +229,20 @@ class MemberIdentity(Struct, frozen=True):
         return pair.certificate_pem + pair.key_pem
 
     def seal_node_credentials(self, index: int) -> SealedCredentials:
+        """Return the first batch, which a node can open unless it is from an old backup."""
+        return next(self.iter_sealed_credentials(index))
+
+    def iter_sealed_credentials(self, index: int) -> Iterator[SealedCredentials]:
+        """Encrypt for the node's unrevoked keys, latest first, in batches that fit a request."""
         credentials = NodeCredentials(
             self.info,
             self.issue_certificate(index),
             self.signing_keys[index],
             self.secrets.data_key,
         )
-        keys = (key for key in self.keys if key.index == index and not key.is_revoked)
-        return seal_credentials(credentials, (key.verify_key for key in keys))
+        keys = [key.verify_key for key in self.keys if key.index == index and not key.is_revoked]
+        for end in range(len(keys), 0, -_SEALED_KEY_COUNT):
+            yield seal_credentials(credentials, keys[max(end - _SEALED_KEY_COUNT, 0) : end])
 
     @property
     def _next_version(self) -> int:

@@ -4,6 +4,7 @@ Version 0 is the file in the node's directory. `roster/<n>` holds the whole of v
 """
 
 import asyncio
+from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 
@@ -27,7 +28,9 @@ from consentry.model.membership import (
     RosterChange,
     RosterEntry,
     RosterView,
+    check_not_diverged,
     compute_member_fingerprint,
+    is_successor,
 )
 from consentry.node.config import ROSTER_FILE_NAME
 from consentry.runtime.environment import Environment
@@ -46,6 +49,10 @@ _RESERVED_NAMES = ("alliance", "attached")  # Schemas in SQL
 _VERIFY_KEY_BYTES = 32
 _DOCUMENT_BYTES_MAX = 32 * 1024
 _NOTIFICATION_TIMEOUT_SECONDS = 2.0
+# A version stores every document, so the period of a burst of versions grows with the roster.
+_BURST_VERSION_COUNT = 3
+_BURST_SECONDS_PER_MEMBER = 0.2
+_BURST_SECONDS_MAX = 6.0  # Below the timeout of an announcement
 
 
 class RefreshRoster(Request[None], frozen=True):
@@ -97,6 +104,10 @@ class RosterStore:
         self._bootstrap = self._current = RosterVersion(0, tuple(environment.roster))
         self._provisioned = environment.roster.get_member(environment.member)
         self._overrides: dict[int, NodeAddress] = {}  # By index of a node of this member
+        self._latest_documents: dict[tuple[str, bytes], MemberInfo] = {}  # Of all versions, by id
+        self._applied_at: deque[float] = deque(maxlen=_BURST_VERSION_COUNT)  # By the loop's clock
+        self._notified_version = -1
+        self._adoption_lock = asyncio.Lock()
         ledger.add_listener(ROSTER_PREFIX, self._apply_record)
         add_audit_listener(ledger, ROSTER_PREFIX, _create_events)
         transport.register(RefreshRoster, self._handle_refresh)
@@ -112,7 +123,9 @@ class RosterStore:
         for version in range(1, self._current.version + 1):  # A crash may have preceded its event.
             if record := self._ledger.get_local(get_sequence_key(ROSTER_PREFIX, version)):
                 publish_missing_records(self._ledger, _create_events(record))
-                documents |= {m.name: m for m in decode(record.value, RosterVersion).members}
+                members = decode(record.value, RosterVersion).members
+                documents |= {member.name: member for member in members}
+                self._remember_documents(members)
         roster = self._environment.roster
         roster.former_members |= {name: m for name, m in documents.items() if name not in roster}
 
@@ -125,6 +138,9 @@ class RosterStore:
         self._provisioned = document
         self._update_roster()
 
+    def get_provisioned_document(self) -> MemberInfo:
+        return self._provisioned
+
     def get_own_document(self) -> MemberInfo:
         return self._get_own_document(self._current)
 
@@ -133,10 +149,33 @@ class RosterStore:
         own = self.get_own_document()
         return [own if item.name == own.name else item for item in self._current.members]
 
+    def is_later(self, document: MemberInfo) -> bool:
+        """Return whether the current roster version has an earlier document of that member."""
+        known = (item for item in self._current.members if item.name == document.name)
+        return any(item.version < document.version for item in known)
+
+    def find_document(self, name: str) -> MemberInfo | None:
+        return next((item for item in self.list_documents() if item.name == name), None)
+
+    def list_superseding_documents(self) -> list[MemberInfo]:
+        """Return the documents of earlier roster versions that are later than the current ones."""
+        pairs = ((item, self._get_latest_document(item)) for item in self._current.members)
+        return [latest for item, latest in pairs if latest != item and is_successor(latest, item)]
+
+    def get_adoption_delay(self) -> float:
+        """Return the seconds after which the member has the capacity for another version."""
+        if len(self._applied_at) < _BURST_VERSION_COUNT:
+            return 0.0
+        seconds = min(_BURST_SECONDS_PER_MEMBER * len(self._current.members), _BURST_SECONDS_MAX)
+        return max(self._applied_at[0] + seconds - asyncio.get_running_loop().time(), 0.0)
+
     async def adopt_documents(
         self, documents: Sequence[MemberInfo], user: str = "", outcome: RequestOutcome = UNRECORDED
     ) -> None:
-        """Return once a majority has each of the verified `documents`, or a later version."""
+        """Return once a majority has each of the verified `documents` that succeeds the known one.
+
+        Each call may write the whole roster, so peers' documents go through `DocumentAdoptions`.
+        """
 
         async def create_successor() -> Record:
             last = (await self._ledger.read_last([ROSTER_PREFIX])).get(ROSTER_PREFIX)
@@ -147,13 +186,16 @@ class RosterStore:
                 known = members.get(document.name)
                 if document.name == self._provisioned.name and not self._has_own_size(document):
                     continue  # This node is from before a resize, and its quorums are fixed.
-                if known and _is_same_member(known, document) and known.version < document.version:
+                if (
+                    known
+                    and _is_same_member(known, document)
+                    and known.version < document.version
+                    and (is_successor(document, known) or self._is_own_resize(document, known))
+                ):
                     members[document.name] = document
-                    changes[document.name] = {
-                        "version": document.version,
-                        "fingerprint": compute_member_fingerprint(document),
-                        "revoked_nodes": list(map(str, document.list_revoked_nodes(known.version))),
-                    }
+                    changes[document.name] = _describe_document(
+                        document, Roster(base.members).get_member(document.name)
+                    )
             if last is not None and not changes:
                 return last
             version = base.version + 1
@@ -162,7 +204,17 @@ class RosterStore:
             key = get_sequence_key(ROSTER_PREFIX, version)
             return Record(key, value, self._environment.get_time())
 
-        await self._commit_version(outcome, create_successor)
+        if not await self._are_adopted(documents):
+            async with self._adoption_lock:  # Concurrent proposals would each write the roster.
+                if not await self._are_adopted(documents):
+                    await self._commit_version(outcome, create_successor)
+        if self._notified_version < self._current.version:
+            await self._notify_nodes()
+
+    async def _are_adopted(self, documents: Sequence[MemberInfo]) -> bool:
+        last = await self._refresh()
+        is_stored = last is not None and get_sequence_number(last.key) == self._current.version
+        return is_stored and not any(map(self.is_later, documents))
 
     def override_address(self, index: int, address: NodeAddress | None) -> None:
         """Reach this member's node `index` at `address`, until the roster gives it a new one."""
@@ -205,6 +257,20 @@ class RosterStore:
 
         return _create_view(await self._commit_version(outcome, create_successor))
 
+    def _is_own_resize(self, document: MemberInfo, recorded: MemberInfo) -> bool:
+        """A node cannot run under a document of another size than its directory's."""
+        return document.name == self._provisioned.name and not self._has_own_size(recorded)
+
+    def _remember_documents(self, documents: Sequence[MemberInfo]) -> None:
+        for document in documents:
+            if document.version >= self._get_latest_document(document).version:
+                self._latest_documents[document.name, document.verify_key] = document
+
+    def _get_latest_document(self, document: MemberInfo) -> MemberInfo:
+        """Return the latest recorded document of the same member, or `document` if none is."""
+        latest = self._latest_documents.get((document.name, document.verify_key), document)
+        return latest if _is_same_member(latest, document) else document
+
     def _has_own_size(self, document: MemberInfo) -> bool:
         return len(document.nodes) == len(self._provisioned.nodes)
 
@@ -236,39 +302,52 @@ class RosterStore:
                 raise InvalidRequestError(f"{name} cannot remove itself from its roster")
             if members.pop(name, None) is None:
                 raise NotFoundError(f"member {name!r} is not in the roster")
+        documents = {}
         for entry in change.add:
             _check_entry(entry)
             if entry.member.name == self._provisioned.name and not self._has_own_size(entry.member):
                 raise ConflictError("only `consentry member resize` changes the own node count")
             _check_conflicts(entry.member, members)
-            members[entry.member.name] = entry.member
+            document = entry.member
+            if document.name not in members:  # A former member's file may have been superseded.
+                latest = self._get_latest_document(document)
+                if not is_successor(document, latest):
+                    documents[document.name] = _describe_document(latest, document)
+                    document = latest
+            members[document.name] = document
         check_count("roster", members, NAME_COUNT_MAX)
         details = {
             "version": base.version + 1,
             "added": {entry.member.name: entry.fingerprint for entry in change.add},
             "removed": change.remove,
+            **({"documents": documents} if documents else {}),
         }
         event = EventRecord("roster_change", user.name, details)
         return RosterVersion(base.version + 1, tuple(members.values()), event)
 
     async def _notify_nodes(self) -> None:
         """A node that misses this learns of the version from the ledger's anti-entropy."""
+        version = self._current.version
         calls = [
             self._transport.call(node, RefreshRoster(), _NOTIFICATION_TIMEOUT_SECONDS)
             for node in self._transport.rank_nodes(self._environment.member)
         ]
         await asyncio.gather(*calls, return_exceptions=True)
+        self._notified_version = max(self._notified_version, version)
 
     async def _handle_refresh(self, peer: Peer, request: RefreshRoster) -> None:
         await self._refresh()
 
-    async def _refresh(self) -> None:
-        self._apply_record((await self._ledger.read_last([ROSTER_PREFIX])).get(ROSTER_PREFIX))
+    async def _refresh(self) -> Record | None:
+        record = (await self._ledger.read_last([ROSTER_PREFIX])).get(ROSTER_PREFIX)
+        self._apply_record(record)
+        return record
 
     def _apply_record(self, record: Record | None) -> None:
         if record is None:
             return
         version = decode(record.value, RosterVersion)
+        self._remember_documents(version.members)
         if version.version > self._current.version:
             old, new = map(self._get_own_addresses, (self._current, version))
             self._overrides = {
@@ -277,6 +356,8 @@ class RosterStore:
                 if old[index] == new[index]
             }
             self._current = version
+            if self._ledger.is_active:
+                self._applied_at.append(asyncio.get_running_loop().time())
             self._update_roster()
 
     def _get_own_addresses(self, version: RosterVersion) -> tuple[NodeAddress, ...]:
@@ -284,7 +365,11 @@ class RosterStore:
 
     def _get_own_document(self, version: RosterVersion) -> MemberInfo:
         recorded = Roster(version.members).get_member(self._environment.member)
-        return max(recorded, self._provisioned, key=lambda document: document.version)
+        document = self._provisioned
+        is_later = document.version > recorded.version and (
+            is_successor(document, recorded) or self._is_own_resize(document, recorded)
+        )
+        return document if is_later else recorded
 
     def _update_roster(self) -> None:
         addresses = dict(enumerate(self._get_own_addresses(self._current))) | self._overrides
@@ -301,6 +386,14 @@ def _create_events(record: Record) -> list[Record]:
     version = decode(record.value, RosterVersion)
     key = get_sequence_key("event/roster.", version.version)
     return [Record(key, encode(version.event), record.time, topic=AUDIT_TOPIC)]
+
+
+def _describe_document(document: MemberInfo, previous: MemberInfo) -> dict[str, object]:
+    return {
+        "version": document.version,
+        "fingerprint": compute_member_fingerprint(document),
+        "revoked_nodes": list(map(str, document.list_revoked_nodes(previous.version))),
+    }
 
 
 def _create_view(version: RosterVersion) -> RosterView:
@@ -348,3 +441,5 @@ def _check_conflicts(member: MemberInfo, members: dict[str, MemberInfo]) -> None
                 f"{member.name} is in the roster with other keys or another node count; "
                 "remove it first"
             )
+        elif member.version > other.version:
+            check_not_diverged(member, other)

@@ -114,6 +114,8 @@ def _get_state(context: NodeContext) -> tuple[NodeState, str]:
         return "recovering", _describe_copy("archive files", context.ledger.archive.restore_error)
     if (sandbox_error := context.engine.get_sandbox_error()) is not None:
         return "no_sandbox", sandbox_error
+    if context.documents.get_status().diverged_documents:
+        return "ready", "a restore has lost keys of the member; run `consentry member rotate-keys`"
     if context.services.hold.is_held_locally:  # Still ready, since officers need its API.
         return "ready", "the member is on hold and grants nothing; see `consentry hold`"
     if members := context.documents.get_status().unconfirmed_members:

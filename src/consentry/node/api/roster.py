@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from consentry.model.membership import LostNodes, RecoveryOverride, RosterChange, RosterView
 from consentry.node.api.routing import Call, Router
+from consentry.node.excluded_nodes import check_no_excluded_node
 
 router = Router()
 
@@ -27,6 +28,7 @@ async def change_roster(call: Call, body: RosterChange) -> RosterView:
 @router.route("POST", "/v1/recovery", roles=("admin",), needs_ledger=False, decides_outcome=False)
 async def end_recovery_wait(call: Call, body: RecoveryOverride) -> None:
     """Finish recovery without the unreachable nodes, void all approvals, and start a hold."""
+    await check_no_excluded_node(call.context)
     await call.context.ledger.end_recovery_wait(call.user.name, body.reason)
 
 
