@@ -59,7 +59,7 @@ async def resize_with_old_disk(node_count):
 @pytest.mark.parametrize(
     ("edit", "violation"),
     [
-        (Edit(MERGE, "source.index.load_record, missing", "str, ()"), "durability"),
+        (Edit(MERGE, "source, missing, skipped_entries", "source, (), []"), "durability"),
         (
             Edit(MERGE, "target.store_register(key, merge_registers(registers))", "pass"),
             "agreement",
