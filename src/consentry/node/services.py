@@ -156,7 +156,7 @@ class Services:
             FrameSender(resources, releases).start,
             Preconditions(resources, releases, replies).start,
             Comparisons(resources, releases, replies).start,
-            FragmentSender(resources, releases, self.request_keys, retained_outputs).start,
+            FragmentSender(resources, releases, self.request_keys, retained_outputs, quotas).start,
             start_escrow_role,
             attempts.start,
             releases.start,

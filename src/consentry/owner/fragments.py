@@ -3,6 +3,7 @@
 from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import asynccontextmanager
 from functools import partial
+from itertools import compress
 
 from msgspec.structs import replace
 
@@ -13,6 +14,7 @@ from consentry.consent.messages import (
     RequestKey,
 )
 from consentry.consent.permits.releases import OpenRelease, ReleaseLog
+from consentry.consent.quotas import Quotas
 from consentry.consent.resources.data import TableResources
 from consentry.ir.plan import Plan
 from consentry.model.encoding import decode
@@ -30,7 +32,22 @@ from consentry.transport.interface import Peer
 from consentry.wire.consent import Permit, get_permitted_snapshots
 from consentry.wire.contract import Contract
 from consentry.wire.records import PermitSet, ReleaseClosure, ReleaseRecord
-from consentry.workers.interface import OutgoingStream
+from consentry.workers.interface import OutgoingStream, Scan
+
+_VALUE_BYTES_MIN = 8  # That an estimate assumes
+
+
+def _estimate_reserved_bytes(scan: Scan) -> float:
+    """An estimate without a sample assumes short texts, so each row counts with all its columns."""
+    byte_count, estimate = scan.estimate_output_bytes(), scan.estimate
+    if estimate is None or not (row_count := sum(estimate.row_counts)):
+        return byte_count
+    if estimate.is_lookup:  # It is small, and nothing that the escrow sees may derive from it.
+        return 0.0
+    output_row_count = byte_count / (_VALUE_BYTES_MIN * max(len(scan.spec.columns), 1))
+    parts = tuple(compress(scan.parts, estimate.row_counts))
+    all_rows_bytes = replace(scan, parts=parts, estimate=None).estimate_output_bytes()
+    return max(byte_count, all_rows_bytes * min(output_row_count / row_count, 1.0))
 
 
 class FragmentSender:
@@ -40,7 +57,9 @@ class FragmentSender:
         releases: ReleaseLog,
         request_keys: RequestKeys,
         retained: RetainedOutputs,
+        quotas: Quotas,
     ) -> None:
+        self._quotas = quotas
         self._retained = retained
         self._request_keys = request_keys
         self._resources = resources
@@ -121,6 +140,13 @@ class FragmentSender:
             )
             guard = list(dict.fromkeys(guard + retained.guard))
             stream_id = resources.environment.create_id()
+            if not estimates and self._quotas.limits_released_bytes(contract.requester):
+                estimated_bytes = await stream.run_until_reset(self._estimate_bytes(request, scans))
+                await stream.run_until_reset(
+                    self._quotas.reserve_stream(
+                        contract, attempt.run_id, stream_id, estimated_bytes
+                    )
+                )
             records = [
                 self._releases.create_record(
                     "estimate" if estimates else "release",
@@ -148,6 +174,12 @@ class FragmentSender:
                     await stream.send_estimates(estimates)
                 else:
                     await stream.send(retained.scans, retained.keys)
+
+    async def _estimate_bytes(self, request: ReleaseRequest, scans: Sequence[Scan]) -> float:
+        if (buckets := request.buckets) is not None:
+            scan = await self._resources.engine.estimate_scan(scans[0])
+            return _estimate_reserved_bytes(scan) * len(buckets.buckets) / buckets.bucket_count
+        return sum(map(_estimate_reserved_bytes, scans))
 
     def _list_key_receivers(self, contract: Contract, plan: Plan, name: str) -> tuple[str, ...]:
         flows = (flow for flow in plan.key_flows if flow.source_fragment == name)

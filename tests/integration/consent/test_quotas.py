@@ -1,6 +1,8 @@
 """Quotas delay or refuse runs, and end no approval."""
 
 import itertools
+from concurrent.futures import ThreadPoolExecutor
+from random import Random
 
 import pyarrow as pa
 import pytest
@@ -130,3 +132,21 @@ def test_escrow_declines_a_requester_at_its_stored_bytes(alliance, set_quotas):
 def test_invalid_quota_is_refused(set_quotas, quotas, expected_text):
     with pytest.raises(consentry.InvalidPolicyError, match=expected_text):
         set_quotas("bank_02", *quotas)
+
+
+def test_concurrent_runs_with_long_texts_exceed_the_released_bytes_by_one_run(alliance, set_quotas):
+    notes = [Random(index).randbytes(500).hex() for index in range(1000)]
+    alliance.connect("bank_02", "admin").load_table("notes", pa.table({"note": notes}))
+    set_quotas("bank_02", {"requester": "bank_03", "max_released_bytes_per_day": "1200kB"})
+
+    def run_analysis(index):
+        sql = f"FROM bank_02.notes WHERE note <> '{index}'"
+        return submit(alliance, "bank_03", sql, owners=["bank_02"]).wait(TIMEOUT_SECONDS)
+
+    with ThreadPoolExecutor(20) as executor:
+        statuses = list(executor.map(run_analysis, range(20)))
+    run_ids = {item.run_id for item in statuses}
+    releases = alliance.connect("bank_02", "auditor").iter_audit_records(kind="release")
+    sizes = [item.byte_count for item in releases if item.run_id in run_ids]
+    assert 0 < sum(sizes) < 1_200_000 + max(sizes)
+    assert {item.reason for item in statuses} == {None, "quota_exceeded"}
