@@ -9,4 +9,5 @@
 - **Test:** the scenario `purge_while_windows_wait` and the mutation `window_pins_before_it_waits` in `tests/simulation/alliance/test_promises.py`
 - **Rejected:** A second pin after the purge. It needs a proof that no permit of the first pin exists, nodes of 0.6.0 would apply later purges to the
   wrong pin, and "pinned once" (P4) would no longer hold. An approval without snapshots fails the same promise, since approvals are evidence.
-- **Remains:** A purge still refuses a window that has its approvals: one that is executing, or is in an escrow's queue or behind `max_running`.
+- **Remains:** A purge still refuses a window that has its approvals: one that is executing, or is in an escrow's queue. So it does one that
+  waits for another member's quota, which is an expected failure in `tests/integration/consent/test_purged_windows.py`.
