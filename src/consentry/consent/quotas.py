@@ -5,7 +5,9 @@ the member's quota node. A member without quotas records and reads nothing.
 """
 
 import asyncio
+import math
 from collections import defaultdict
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from itertools import islice
 from typing import ClassVar
@@ -83,6 +85,18 @@ def create_quota_error(member: str, requester: str, name: str, quota: Quota) -> 
     )
 
 
+def _get_admission_key(run_id: str, requester: str) -> str:
+    return f"{_ADMISSION_TOPIC}/{requester}/{run_id}"
+
+
+def _get_run_byte_limit(quota: Quota, admission: Record | None) -> float:
+    """Return the run's `max_released_bytes_per_day`, which no policy lowers after `admission`."""
+    if admission is None:  # No quota matched when the run arrived.
+        return math.inf
+    admitted_limit = decode(admission.value, float | None)  # None up to release 0.6.0
+    return max(quota.get_limit(_RELEASED_BYTES), admitted_limit or 0.0)
+
+
 class _SlidingSums:
     """By requester, the sum of the amounts of the last `seconds`. Each key counts once."""
 
@@ -132,19 +146,23 @@ class Quotas:
         self._resources.transport.register(ReserveRunningSlot, self._handle_slot_reservation)
         self._resources.transport.register(ReserveStream, self._handle_stream_reservation)
 
-    async def admit_run(self, entry: SignedContract, run_id: str) -> WaitReason | None:
+    async def admit_run(
+        self, entry: SignedContract, run_id: str, is_pinned: Callable[[], Awaitable[bool]]
+    ) -> WaitReason | None:
         """Count a run that is new to this member, or raise its refusal. A window only waits."""
         resources, requester = self._resources, entry.contract.requester
         if (quota := self._find_quota(requester)) is None:
             return None
         await self._wait_for_usage()
-        key, now = f"{_ADMISSION_TOPIC}/{requester}/{run_id}", resources.environment.get_time()
+        key = _get_admission_key(run_id, requester)
+        earlier_keys = [key, get_review_prefix(entry.contract_id) + run_id]
         if (
-            self._proposals.has_key(requester, key)
-            or resources.ledger.get_local(key)
-            or resources.ledger.get_local(get_review_prefix(entry.contract_id) + run_id)
+            any(map(resources.ledger.get_local, earlier_keys))
+            or await is_pinned()
+            or self._proposals.has_key(requester, key)
         ):
             return None
+        now = resources.environment.get_time()
         sums = {
             "max_proposals_per_hour": self._proposals,
             _RELEASED_BYTES: self._released_bytes,
@@ -153,8 +171,11 @@ class Quotas:
             if usage.get_sum(requester, now) >= quota.get_limit(name):
                 if is_scheduled(entry.contract):
                     return "quota"
+                if await resources.ledger.read(earlier_keys):  # The local replica may lag.
+                    return None
                 raise create_quota_error(resources.member, requester, name, quota)
-        record = resources.create_record(key, None, topic=_ADMISSION_TOPIC)
+        byte_limit = float(quota.get_limit(_RELEASED_BYTES))
+        record = resources.create_record(key, byte_limit, topic=_ADMISSION_TOPIC)
         resources.charge_records([requester], [record])
         self._observe_admission(record)  # At once, so that concurrent requests count it.
         await resources.ledger.append([record])
@@ -207,7 +228,10 @@ class Quotas:
         while verdict == "wait" and self.limits_released_bytes(requester):
             quota = self._find_quota(requester)
             assert quota is not None
-            request = ReserveStream(run_id, stream_id, byte_count, quota.get_limit(_RELEASED_BYTES))
+            admission = await resources.find_record(_get_admission_key(run_id, requester))
+            if (limit := _get_run_byte_limit(quota, admission)) == math.inf:
+                return
+            request = ReserveStream(run_id, stream_id, byte_count, limit)
             if (verdict := await call_quota_node(resources, request)) == "exhausted":
                 if is_scheduled(contract):  # It then waits in `delay_run`.
                     raise OverloadedError(f"{requester} is at its quota of {_RELEASED_BYTES}")
@@ -250,12 +274,11 @@ class Quotas:
 
     def _awaits_bytes(self, requester: str, run_id: str) -> bool:
         """Return whether an admitted run would get no stream, since others have used the bytes."""
-        quota = self._find_quota(requester)
-        return (
-            quota is not None
-            and self._get_released_bytes(requester) >= quota.get_limit(_RELEASED_BYTES)
-            and run_id not in self._permits.list_running_ids(requester)
-        )
+        if (quota := self._find_quota(requester)) is None:
+            return False
+        admission = self._resources.ledger.get_local(_get_admission_key(run_id, requester))
+        is_exhausted = self._get_released_bytes(requester) >= _get_run_byte_limit(quota, admission)
+        return is_exhausted and run_id not in self._permits.list_running_ids(requester)
 
     def _find_quota(self, requester: str) -> Quota | None:
         return find_local_quota(self._resources.ledger, self._policies, requester)

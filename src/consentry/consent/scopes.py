@@ -10,11 +10,18 @@ from consentry.wire.records import ReviewRecord, ReviewSummary, ScopeGeneration,
 
 SCOPE_PREFIX = "scope/"
 REVOCATION_GROUP = "revocation"  # Open until acknowledged
+# Reviews that a quota keeps out of the officers' inbox. They fix the scope generations only.
+DEFERRED_REVIEW_GROUP = "deferred_review"
 
 
 def get_review_prefix(contract_id: str) -> str:
     """Return the prefix of the contract's reviews. The id of the waiting run follows it."""
     return f"review/{contract_id}/"
+
+
+def get_deferred_review_key(contract_id: str, run_id: str) -> str:
+    """The key sorts before those of the contract's reviews in the inbox, which replace it."""
+    return f"{get_review_prefix(contract_id)}.{run_id}"
 
 
 def summarize_review(contract: Contract) -> ReviewSummary:

@@ -132,16 +132,15 @@ class Executions:
         if request.delegation is not None and self._saved_steps.may_reuse(contract):
             return ExecutionReply()  # Matching needs the snapshots, which the driver then brings.
         with self._saved_steps.register_computation(entry, request.snapshots) as earlier:
-            policy = (await self._policies.get_policy()).policy
-            if member not in contract.escrows or not matches_member(
-                policy.host_for, contract.requester
-            ):
-                raise RefusedError(
-                    RefusalReason.NO_TRUSTED_ESCROW,
-                    member,
-                    f"{member} does not host jobs of {contract.requester}. List another escrow.",
-                )
-            if not await self._storage_quota.admit_run(contract, request.run_id, policy):
+            try:
+                is_admitted = await self._admit_run(entry, request.run_id)
+            except RefusedError:
+                if (reply := await self._read_earlier_reply(entry, request.run_id)) is not None:
+                    return reply
+                raise
+            if not is_admitted:
+                if (reply := await self._read_earlier_reply(entry, request.run_id)) is not None:
+                    return reply
                 await asyncio.sleep(_QUOTA_DELAY_SECONDS)
                 return ExecutionReply(None, (member,), "quota")
             roster = resources.environment.roster
@@ -157,6 +156,47 @@ class Executions:
             if holder is None or holder == resources.environment.node:
                 return await self._run_job(entry, request, reuse)
             return await self._forward_job(entry, request, holder)
+
+    async def _admit_run(self, entry: SignedContract, run_id: str) -> bool:
+        """Apply `host_for` and `max_stored_bytes`. Return False if a window has to wait."""
+        contract, member = entry.contract, self._resources.member
+        policy = (await self._policies.get_policy()).policy
+        if member not in contract.escrows or not matches_member(
+            policy.host_for, contract.requester
+        ):
+            raise RefusedError(
+                RefusalReason.NO_TRUSTED_ESCROW,
+                member,
+                f"{member} does not host jobs of {contract.requester}. List another escrow.",
+            )
+        return await self._storage_quota.admit_run(contract, run_id, policy)
+
+    async def _read_earlier_reply(
+        self, entry: SignedContract, run_id: str
+    ) -> ExecutionReply | None:
+        """Return the reply of a job that was admitted before. Only a new job needs admission."""
+        key = entry.contract_id, run_id
+        history = RunHistory(self._resources, entry.contract.requester, *key)
+        if (reply := await self._wait_for_placed_job(history, key)) is not None:
+            return reply
+        if (job := self._local_jobs.get_task(key)) is not None:
+            return await asyncio.shield(job)
+        result = await history.read_result()
+        return None if result is None else ExecutionReply(result)
+
+    async def _wait_for_placed_job(
+        self, history: RunHistory, key: tuple[str, str]
+    ) -> ExecutionReply | None:
+        """Return the reply of the run's large job on another node, if that has a result."""
+        resources, node = self._resources, history.get_placement()
+        if node is not None and node != resources.environment.node:
+            with suppress(UnavailableError):
+                call = resources.transport.call(node, AwaitJob(*key), EXECUTION_TIMEOUT_SECONDS)
+                silence = wait_until_unreachable(resources.transport, [node], _BUSY_SILENCE_SECONDS)
+                reply = await wait_for_first([call, silence])
+                if reply is not None and reply.result is not None:
+                    return reply
+        return None
 
     async def _forward_job(
         self, entry: SignedContract, request: ExecuteRun, holder: NodeId
@@ -187,14 +227,8 @@ class Executions:
         """Compute the run on this node, unless some node has done so or is doing so."""
         resources, key = self._resources, (entry.contract_id, request.run_id)
         history = RunHistory(resources, entry.contract.requester, *key)
-        node = history.get_placement()
-        if node is not None and node != resources.environment.node:
-            with suppress(UnavailableError):
-                call = resources.transport.call(node, AwaitJob(*key), EXECUTION_TIMEOUT_SECONDS)
-                silence = wait_until_unreachable(resources.transport, [node], _BUSY_SILENCE_SECONDS)
-                reply = await wait_for_first([call, silence])
-                if reply is not None and reply.result is not None:
-                    return reply
+        if (reply := await self._wait_for_placed_job(history, key)) is not None:
+            return reply
         # Each failure discloses a bit of the inputs, and each success costs a release of them all,
         # so a requester must repeat neither at will.
         if (failure := history.get_failure()) is not None:

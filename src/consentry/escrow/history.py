@@ -1,6 +1,6 @@
 """What the escrow's nodes have already done for a run, so that none of them repeats it.
 
-The lookups read only the local replica. A missed record costs one repetition on that node.
+The `get_` methods read only the local replica. A missed record costs one repetition on that node.
 """
 
 from collections.abc import Sequence
@@ -61,6 +61,16 @@ class RunHistory:
         result = decode(record.value, ResultReference)
         closure = ledger.get_local(CLOSED_PREFIX + get_result_key(result.result_id))
         return None if closure else result
+
+    async def read_result(self) -> ResultReference | None:
+        """Like `get_result`, from a majority, for a caller that would otherwise refuse the run."""
+        ledger, prefix = self._resources.ledger, self._result_prefix
+        record = ledger.get_last_local(prefix) or (await ledger.read_last([prefix])).get(prefix)
+        if record is None:
+            return None
+        result = decode(record.value, ResultReference)
+        closures = await ledger.read([CLOSED_PREFIX + get_result_key(result.result_id)])
+        return None if closures else result
 
     def record_result(self, result: ResultReference) -> None:
         """Call this only once the result is on a majority of nodes."""

@@ -18,6 +18,7 @@ from consentry.consent.approval.children import PARENT_REFUSAL_SUFFIX
 from consentry.consent.approval.validity import DeliveryPreview
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.resources.data import EngineResources
+from consentry.consent.rollback.hold import create_void_error
 from consentry.contracts.standing import get_windows
 from consentry.ledger.intents import Write
 from consentry.ledger.interface import CLOSED_PREFIX, Record
@@ -78,6 +79,8 @@ class _Schedule:
     ends: range
     fired_count: int = 1  # A lower bound
     changed: asyncio.Event = field(default_factory=asyncio.Event)
+    # The keys of the recent `revoked` outcomes, after which the approvers have been asked
+    checked_keys: frozenset[str] = frozenset()
 
     def get_run_id(self, index: int) -> str:
         if index == 0:
@@ -280,7 +283,12 @@ class Schedules:
         keys = [get_outcome_key(schedule.get_run_id(item)) for item in recent]
         outcomes = list(map(ledger.get_local, keys))
         end = _find_end(schedule, index, filter(None, outcomes), now)
-        if end is not None or ledger.get_local(_get_end_key(schedule.parent.contract_id)):
+        revoked_keys = frozenset(item.key for item in outcomes if item and _is_revoked(item))
+        if revoked_keys - schedule.checked_keys and (end is None or end[0] == "finished"):
+            # The revocation may cover only that window: its own contract, or a rule for its values.
+            await self._end_refused([schedule.parent.contract_id])
+            schedule.checked_keys = revoked_keys
+        elif end is not None or ledger.get_local(_get_end_key(schedule.parent.contract_id)):
             if await self._wait_for_turn(schedule, index):
                 await self._end_schedule(schedule, *(end or ("stopped", "")))
         elif now < schedule.ends[index]:
@@ -381,6 +389,11 @@ class Schedules:
                 await commit_outcome(self._resources, run_id, Outcome(refusal=refusal))
 
 
+def _is_revoked(outcome: Record) -> bool:
+    refusal = decode(outcome.value, _Refusal).refusal
+    return refusal is not None and refusal.reason is RefusalReason.REVOKED
+
+
 def _find_end(
     schedule: _Schedule, fired_count: int, outcomes: Iterable[Record], now: float
 ) -> tuple[ScheduleState, str] | None:
@@ -389,8 +402,10 @@ def _find_end(
         if refusal is not None and refusal.message == _LOST_ROLE_REFUSAL:
             return "stopped", _LOST_ROLE
         if refusal is not None and (
-            refusal.reason in (RefusalReason.REVOKED, RefusalReason.RUN_LIMIT_REACHED)
+            refusal.reason is RefusalReason.RUN_LIMIT_REACHED
             or PARENT_REFUSAL_SUFFIX in refusal.message
+            # A restored member may have forgotten the contract, and then previews no refusal.
+            or refusal.message == str(create_void_error(refusal.member or ""))
         ):
             return "refused", refusal.message
     if now >= schedule.parent.contract.expires_at:

@@ -8,6 +8,7 @@ id, if any, as their subject.
 | `contract/<contract>`                    | `Signed` contract; topic `contract`          |
 | `closed/contract/<contract>`             | Empty: its submission lost to another        |
 | `review/<contract>/<run>`                | `ReviewRecord`; open until decided           |
+| `review/<contract>/.<run>`               | The same, while a quota delays the review    |
 | `endorsement/<contract>/<user>[/<id>]` * | `EndorsementRecord`                          |
 | `closed/<endorsement key>`               | Empty: renewals omit its conditions          |
 | `closed/<endorsement key>/void`          | Why it lost to a concurrent decision         |
@@ -22,7 +23,7 @@ id, if any, as their subject.
 | `origin/<origin id>`                     | Contract id                                  |
 | `frame/<frame id>`                       | `StoredFrame`                                |
 | `slot/<contract>/<n>`                    | `SlotRecord`                                 |
-| `quota/<requester>/<run>`                | Empty: the run is admitted under a quota     |
+| `quota/<requester>/<run>`                | Daily byte limit at the run's admission      |
 | `window/<contract>/<end>`                | `SlotRecord` of that window's one run        |
 | `schedule/<contract>`                    | First `RunRecord`; open while it fires       |
 | `permit/<attempt>/<variant>` *           | `PermitRecord`                               |

@@ -4,6 +4,7 @@ import asyncio
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -34,7 +35,12 @@ from consentry.consent.permits.issuer import Permits, PermitWrite
 from consentry.consent.quotas import Quotas, RunningQuotaError
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources.data import TableResources
-from consentry.consent.scopes import get_review_prefix, summarize_review
+from consentry.consent.scopes import (
+    DEFERRED_REVIEW_GROUP,
+    get_deferred_review_key,
+    get_review_prefix,
+    summarize_review,
+)
 from consentry.ledger.interface import Record
 from consentry.model.encoding import decode
 from consentry.model.errors import (
@@ -215,12 +221,7 @@ class Approvals:
             if isinstance(derived, str):
                 return derived
             assessment = derived
-        # The window's own contract follows, and counts toward the quotas.
-        is_window_check = entry.contract.is_parent and request.window_end is not None
-        if not (is_window_check and decision) and (
-            reason := await self._apply_quota(entry, request.run_id, assessment)
-        ):
-            return reason
+        # A contract is recorded before it waits for a quota, so that a revocation covers it.
         if decision is not None:
             check_approved(member, decision)
             stored = await resources.ledger.read(get_guard_keys(decision))
@@ -233,24 +234,39 @@ class Approvals:
                 await check_catalog_is_current(resources, entry.contract, tables)
             policy_version = assessment.proposal.policy_version
             decision = await self._renewals.preview_approval(entry, decision, policy_version)
+            quota_wait = None
+            if not entry.contract.is_parent:  # Its children count toward the quotas.
+                quota_wait = await self._apply_quota(entry, request, assessment)
         elif assessment.revoked_scope is not None:
             raise create_revoked_error(member, assessment.revoked_scope)
         elif assessment.evaluation.action == "review":
+            quota_wait = await self._apply_quota(entry, request, assessment)
             if start_permit_write is not None:  # Only the driver can withdraw a review again.
                 raise ConflictError(f"an officer of {member} has to decide the contract")
             check_columns(self._resources.member, entry.contract, tables)
-            await self._request_review(entry, request.run_id, assessment)
-            return "review"
+            await self._request_review(
+                entry, request.run_id, assessment, is_deferred=quota_wait is not None
+            )
+            return quota_wait or "review"
         else:
-            records, appends = self._propose_decision(entry, request, assessment.proposal, tables)
+            quota_wait = await self._apply_quota(entry, request, assessment)
+            records, appends = self._propose_decision(
+                entry, request, assessment.proposal, tables, may_pin=quota_wait is None
+            )
             resources.charge_records([entry.contract.requester], [*records, *appends])
-            if start_permit_write is not None and assessment.proposal.is_approved:
+            if (
+                start_permit_write is not None
+                and assessment.proposal.is_approved
+                and not quota_wait
+            ):
                 pin = self._create_pin(entry.contract, request.run_id, tables)
                 start_permit_write(assessment.proposal, pin)
             chosen = await resources.ledger.decide(records, appends)
             decision = decode(chosen[0].value, DecisionRecord)
             check_approved(member, decision)
             self._contracts.cache_contract(entry)
+        if quota_wait is not None:
+            return quota_wait
         if entry.contract.is_parent:
             end = request.window_end
             if end and (reason := self._children.find_window_wait(entry, end, current_tables)):
@@ -264,20 +280,29 @@ class Approvals:
         return _create_approval(entry, slot, pin, decision)
 
     async def _apply_quota(
-        self, entry: SignedContract, run_id: str, assessment: Assessment
+        self, entry: SignedContract, request: RequestApproval, assessment: Assessment
     ) -> WaitReason | None:
         """A run that the member refuses anyway gets that reason, and is not counted."""
-        if not assessment.policy.quotas or assessment.revoked_scope is not None:
+        if not assessment.policy.quotas:
             return None
         is_approved = (assessment.decision or assessment.proposal).is_approved
         if not (
             is_approved or (assessment.evaluation.action == "review" and not assessment.decision)
         ):
             return None
-        reason = await self._quotas.admit_run(entry, run_id)
+        is_pinned = partial(self._is_pinned, entry, request, assessment)
+        reason = await self._quotas.admit_run(entry, request.run_id, is_pinned)
         if reason is None and is_approved and not entry.contract.is_parent:
-            return self._quotas.delay_run(entry, run_id)
+            return self._quotas.delay_run(entry, request.run_id)
         return reason
+
+    async def _is_pinned(
+        self, entry: SignedContract, request: RequestApproval, assessment: Assessment
+    ) -> bool:
+        if assessment.decision is None:
+            return False
+        slots = await self._list_candidate_slots(entry, request)
+        return await self._slots.is_pinned(entry.contract_id, request.run_id, slots)
 
     async def _handle_preview(self, peer: Peer, request: PreviewDecision) -> DecisionPreview:
         member = self._resources.member
@@ -329,10 +354,12 @@ class Approvals:
         )
 
     async def _request_review(
-        self, entry: SignedContract, run_id: str, assessment: Assessment
+        self, entry: SignedContract, run_id: str, assessment: Assessment, *, is_deferred: bool
     ) -> None:
         resources = self._resources
-        key = get_review_prefix(entry.contract_id) + run_id
+        key, group = get_review_prefix(entry.contract_id) + run_id, REVIEW_GROUP
+        if is_deferred:
+            key, group = get_deferred_review_key(entry.contract_id, run_id), DEFERRED_REVIEW_GROUP
         if resources.ledger.get_local(key) is None:
             review = ReviewRecord(
                 assessment.evaluation.message,
@@ -342,23 +369,30 @@ class Approvals:
             )
             records = [
                 self._contracts.create_record(entry),
-                resources.create_record(key, review, group=REVIEW_GROUP),
+                resources.create_record(key, review, group=group),
                 *create_index_records(
                     entry.contract_id,
                     (item.scope for item in review.scopes),
                     entry.contract.attachments,
                     review.expires_at,
                 ),
-                *await create_notifications(
+            ]
+            if not is_deferred:
+                records += self._create_deferral_closures(entry.contract_id, run_id)
+                records += await create_notifications(
                     resources,
                     ("review_pending",),
                     run_id,
                     contract_id=entry.contract_id,
                     requester=entry.contract.requester,
-                ),
-            ]
+                )
             resources.charge_records([entry.contract.requester], records)
             await resources.ledger.append(records)
+
+    def _create_deferral_closures(self, contract_id: str, run_id: str) -> list[Record]:
+        """A deferred review that the local replica lacks is closed when it expires."""
+        resources, key = self._resources, get_deferred_review_key(contract_id, run_id)
+        return [resources.create_closure(key)] if resources.ledger.get_local(key) else []
 
     async def _handle_withdrawal(self, peer: Peer, request: WithdrawReview) -> None:
         resources = self._resources
@@ -366,8 +400,9 @@ class Approvals:
             raise PermissionDeniedError(f"{peer.member} is not the requester of the run")
         # The closure may precede the review, whose proposal can still be in flight.
         closure = resources.create_closure(get_review_prefix(request.contract_id) + request.run_id)
-        resources.charge_records([peer.member], [closure])
-        await resources.ledger.append([closure], is_urgent=False)
+        closures = [closure, *self._create_deferral_closures(request.contract_id, request.run_id)]
+        resources.charge_records([peer.member], closures)
+        await resources.ledger.append(closures, is_urgent=False)
 
     def _propose_decision(
         self,
@@ -375,31 +410,32 @@ class Approvals:
         request: RequestApproval,
         proposal: DecisionRecord,
         tables: dict[str, TableInfo],
+        *,
+        may_pin: bool,
     ) -> tuple[list[Record], list[Record]]:
         """Return the arguments of the `decide` that records a rule's decision."""
         resources = self._resources
         record, appends = self._decisions.create_records(entry, proposal)
         appends.append(self._contracts.create_record(entry))
         proposals = [record]
-        if proposal.is_approved and not request.slot and not entry.contract.is_parent:
+        if may_pin and proposal.is_approved and not request.slot and not entry.contract.is_parent:
             # Sharing the round with the decision lets `_pin_run` find slot 0 already chosen.
             pin = self._create_pin(entry.contract, request.run_id, tables)
             proposals.append(resources.create_record(get_slot_key(entry.contract_id, 0), pin))
         return proposals, appends
+
+    async def _list_candidate_slots(self, entry: SignedContract, request: RequestApproval) -> range:
+        slots = range(entry.contract.max_runs)
+        if request.slot is not None:
+            return slots[request.slot : request.slot + 1]
+        return slots[await self._slots.find_first_candidate(entry.contract_id, request.run_id) :]
 
     async def _pin_run(
         self, entry: SignedContract, request: RequestApproval, tables: dict[str, TableInfo]
     ) -> tuple[int, SlotRecord]:
         """Return the run's slot and snapshots. Every driver probes slots in the same order."""
         resources, contract = self._resources, entry.contract
-        slots = range(contract.max_runs)
-        if request.slot is None:
-            slots = slots[
-                await self._slots.find_first_candidate(entry.contract_id, request.run_id) :
-            ]
-        else:
-            slots = slots[request.slot : request.slot + 1]
-        for slot in slots:
+        for slot in await self._list_candidate_slots(entry, request):
             key = get_slot_key(entry.contract_id, slot)
             record: Record | None = resources.ledger.get_local(key)
             if record is None:

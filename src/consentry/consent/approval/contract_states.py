@@ -13,7 +13,7 @@ from consentry.consent.approval.dependencies import (
 from consentry.consent.approval.validity import Validity, describe_refusal
 from consentry.consent.contracts import SignedContract
 from consentry.consent.resources.ledger import LedgerResources
-from consentry.consent.scopes import SCOPE_PREFIX, get_review_prefix
+from consentry.consent.scopes import DEFERRED_REVIEW_GROUP, SCOPE_PREFIX, get_review_prefix
 from consentry.ledger.interface import CLOSED_PREFIX, Record, VoidEvent
 from consentry.model.encoding import decode
 from consentry.wire.consent import Scope
@@ -88,7 +88,8 @@ class ContractStates:
             )
             return _WITHDRAWN if closures else ContractStatus("pending")
         is_closed = ledger.get_local(CLOSED_PREFIX + review.key) is not None
-        if is_closed and not ledger.list_open_local(REVIEW_GROUP, prefix):
+        groups = (REVIEW_GROUP, DEFERRED_REVIEW_GROUP)
+        if is_closed and not any(ledger.list_open_local(group, prefix) for group in groups):
             return _WITHDRAWN
         return ContractStatus("pending", decode(review.value, ReviewRecord).message)
 

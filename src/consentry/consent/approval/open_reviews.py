@@ -37,7 +37,7 @@ class OpenReviews:
         return [(item, _select_earliest(self._records[item[1]])) for item in positions]
 
     def add_review(self, record: Record) -> None:
-        if self._ledger.get_local(CLOSED_PREFIX + record.key) is None:
+        if record.group == REVIEW_GROUP and not self._ledger.get_local(CLOSED_PREFIX + record.key):
             self._replace_review(record.key, record)
 
     def _remove_review(self, closure: Record) -> None:

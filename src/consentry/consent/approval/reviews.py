@@ -23,7 +23,7 @@ from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.notifications import notify_requester
 from consentry.consent.refusals import check_expiry, create_unsafe_form_error
 from consentry.consent.resources.data import TableResources
-from consentry.consent.scopes import get_review_prefix
+from consentry.consent.scopes import DEFERRED_REVIEW_GROUP, get_review_prefix
 from consentry.contracts.description import (
     describe_waiver,
 )
@@ -358,13 +358,14 @@ class Reviews:
 
     async def _close_expired_reviews(self) -> None:
         resources = self._resources
-        async for page in resources.ledger.iter_open_local(REVIEW_GROUP):
-            closures = [
-                resources.create_closure(record.key)
-                for record in page
-                if await resources.confirmed_time.has_passed(
-                    decode(record.value, ReviewRecord).expires_at
-                )
-            ]
-            if closures:
-                await resources.ledger.append(closures, is_urgent=False)
+        for group in (REVIEW_GROUP, DEFERRED_REVIEW_GROUP):
+            async for page in resources.ledger.iter_open_local(group):
+                closures = [
+                    resources.create_closure(record.key)
+                    for record in page
+                    if await resources.confirmed_time.has_passed(
+                        decode(record.value, ReviewRecord).expires_at
+                    )
+                ]
+                if closures:
+                    await resources.ledger.append(closures, is_urgent=False)

@@ -37,3 +37,14 @@ class SlotIndex:
             if slots.count % _SLOTS_PER_STEP == 0:
                 await asyncio.sleep(0)
         return slots.by_run_id[run_id]
+
+    async def is_pinned(self, contract_id: str, run_id: str, slots: range) -> bool:
+        """Return whether a majority knows `run_id` in one of `slots`, which have no gap."""
+        for slot in slots:
+            key = get_slot_key(contract_id, slot)
+            record = self._ledger.get_local(key) or (await self._ledger.read([key])).get(key)
+            if record is None:
+                break
+            if decode(record.value, SlotRecord).run_id == run_id:
+                return True
+        return False

@@ -25,6 +25,7 @@ from consentry.consent.invalidation.scope_index import ScopeIndex
 from consentry.consent.resources.data import TableResources
 from consentry.consent.resources.ledger import LedgerResources
 from consentry.consent.scopes import (
+    DEFERRED_REVIEW_GROUP,
     get_generation,
     get_pending_generation,
     get_review_prefix,
@@ -247,8 +248,12 @@ class Coverage:
             return not reviewed or any(item.scope == scope for item in reviewed)
 
         if scope is not None and scope.kind == "contract":
-            add_reviews(await ledger.list_open(REVIEW_GROUP, get_review_prefix(scope.name)))
+            prefix = get_review_prefix(scope.name)
+            add_reviews(ledger.list_open_local(DEFERRED_REVIEW_GROUP, prefix))
+            add_reviews(await ledger.list_open(REVIEW_GROUP, prefix))
         else:
+            async for page in ledger.iter_open_local(DEFERRED_REVIEW_GROUP):
+                add_reviews(filter(may_have_scope, page))
             async for page in iter_review_pages(ledger):
                 add_reviews(filter(may_have_scope, page))
         return reviews

@@ -10,6 +10,7 @@ from tests.support.simulator.alliance import (
     escrow_mutations,
     lease_scenarios,
     purge_scenarios,
+    quota_scenarios,
     restore_scenarios,
     retention_scenarios,
     returns,
@@ -42,6 +43,7 @@ MUTATIONS = {
     **escrow_mutations.MUTATIONS,
     **lease_scenarios.MUTATIONS,
     **purge_scenarios.MUTATIONS,
+    **quota_scenarios.MUTATIONS,
     **attachment_scenarios.MUTATIONS,
     **restore_scenarios.MUTATIONS,
     **retention_scenarios.MUTATIONS,
@@ -196,8 +198,8 @@ MUTATIONS = {
         ],
         run_limit_ignored=[
             Edit(
-                "consent.approval.approvals:Approvals._pin_run",
-                "range(contract.max_runs)",
+                "consent.approval.approvals:Approvals._list_candidate_slots",
+                "range(entry.contract.max_runs)",
                 "range(9)",
             )
         ],
