@@ -10,7 +10,7 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from itertools import islice
-from typing import ClassVar
+from typing import Any, ClassVar
 
 from consentry.consent.approval.policies import Policies
 from consentry.consent.contracts import SignedContract
@@ -93,7 +93,8 @@ def _get_run_byte_limit(quota: Quota, admission: Record | None) -> float:
     """Return the run's `max_released_bytes_per_day`, which no policy lowers after `admission`."""
     if admission is None:  # No quota matched when the run arrived.
         return math.inf
-    admitted_limit = decode(admission.value, float | None)  # None up to release 0.6.0
+    limit_type: Any = float | None  # None up to release 0.6.0
+    admitted_limit: float | None = decode(admission.value, limit_type)
     return max(quota.get_limit(_RELEASED_BYTES), admitted_limit or 0.0)
 
 
