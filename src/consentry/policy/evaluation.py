@@ -183,6 +183,12 @@ def _require_waiver(
 ) -> Evaluation:
     """Replace a `min_group_size` that cannot be enforced by its waiver, or reject the contract."""
     size = evaluation.conditions.min_group_size or 1
+    if (
+        violation is None  # An unsafe form has no guard, and needs the waiver instead
+        and not contract.get_tables(member)
+        and (cause := find_unmeasured_size(contract, member, size))
+    ):
+        return Evaluation("reject", cause, reason=RefusalReason.POLICY_VIOLATION)
     if violation is None or size <= 1:
         return evaluation
     if not policy.allow_group_size_waiver:
@@ -285,12 +291,10 @@ def _describe_undecided(
 
 
 def _find_size_violation(contract: Contract, member: str, conditions: Conditions) -> str | None:
-    """Return why the plan cannot enforce the `min_group_size` of a rule or template."""
+    """Return why the plan cannot enforce the `min_group_size` of an owner's rule or template."""
     if conditions.allows_single_values:
         return None
-    if tables := contract.get_tables(member):
-        return next(iter(find_guard_violations(contract, member, tables)), None)
-    return find_unmeasured_size(contract, member, conditions.min_group_size)
+    return next(iter(find_guard_violations(contract, member, contract.get_tables(member))), None)
 
 
 def _apply_entry(

@@ -8,6 +8,7 @@ from typing import Any
 from consentry.contracts.validation import EXPRESSION_LENGTH_MAX, check_length
 from consentry.model.conversion import suggest_name
 from consentry.model.errors import InvalidRequestError
+from consentry.policy.syntax import Node, decode_syntax
 
 _COMPILED_COUNT_MAX = 4096
 _COMPILE_ERROR = re.compile(r"ERROR: <input>:(\d+):(\d+): (.*)")
@@ -36,6 +37,11 @@ class Dialect:
     def check_expression(self, expression: str) -> None:
         """Raise `InvalidRequestError` unless `expression` passes the type check."""
         self._get_program(expression)
+
+    def parse_expression(self, expression: str) -> Node:
+        """Return the syntax tree of `expression`, or raise `InvalidRequestError`."""
+        program, _ = self._get_program(expression)
+        return decode_syntax(program.serialize())
 
     def evaluate_expression(self, expression: str, get_variable: Callable[[str], Any]) -> bool:
         """Return the value of `expression`, or raise `EvaluationError`."""

@@ -1,13 +1,15 @@
 """Finds the literals that a rule compares with a variable, and refuses those that cannot match."""
 
 import re
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from dataclasses import dataclass, replace
 from typing import get_args
 
 from consentry.ir.plan import ColumnUse
 from consentry.model.conversion import suggest_name
 from consentry.model.errors import InvalidPolicyError
-from consentry.policy.expressions import STRING_LITERAL_PATTERN, list_string_literals
+from consentry.policy.syntax import Node
+from consentry.policy.variables import RULE_DIALECT, VARIABLES
 
 _VARIABLE_KINDS = {
     **dict.fromkeys(("requester", "owners", "approvers", "recipients", "escrows"), "member"),
@@ -17,6 +19,7 @@ _VARIABLE_KINDS = {
     **dict.fromkeys(("run_parameters", "attached_frames", "attached_runs"), "name"),
     "partition_by": "result column",
     "requester_user": "user",
+    **dict.fromkeys(("purpose", "reuse_purposes"), "purpose"),
     **dict.fromkeys(("template_hash", "function_hash"), "hash"),
 }
 # By kind: a pattern that each value of such a variable matches, and its description
@@ -27,56 +30,44 @@ _FORMATS = {
     "name": (r"[^*.$A-Z]+", "a name in lower case, without a prefix"),
     "result column": (r"(?!\*$)[^A-Z]*", "a column name in lower case"),
     "user": (r"(?!\*$).*", 'a user name, without a member or "*"'),
+    "purpose": (r"[^*]*", 'a purpose without "*"'),
+    "substring": (r"[^*A-Z]*", 'a part of a name in lower case, without "*"'),
     "hash": (r"(?:[0-9a-f]{64})?", "the 64 hexadecimal digits that `consentry explain` prints"),
     "use": ("|".join(get_args(ColumnUse)), f"one of {', '.join(get_args(ColumnUse))}"),
 }
-_LIST = rf"\[(?:\s*{STRING_LITERAL_PATTERN}\s*,?)*\s*\]"
-_LITERALS = rf"({STRING_LITERAL_PATTERN}|{_LIST})"
-_OPERATOR = r"\s*(?:==|!=|\bin\b)\s*"
-_MACRO = r"\s*\.\s*(?:all|exists|exists_one|filter|map)\s*\(\s*(\w+)\s*,"
-_USES = r"contract\s*\.\s*column_uses\s*\[[^\[\]]*\]"
-# The pattern of each operand, with the kind of its value or of its items
-_OPERANDS = [
-    *((rf"contract\s*\.\s*{name}\b", kind) for name, kind in _VARIABLE_KINDS.items()),
-    (_USES, "use"),
-]
+_LOWER_CASE_KINDS = ("table", "column", "name")
+_COLUMN_SUFFIX = "column suffix"
+
+
+@dataclass(frozen=True, slots=True)
+class _Operand:
+    """What a subexpression may evaluate to. For a list or a map, it describes the items or keys."""
+
+    kinds: frozenset[str | None] = frozenset()  # Of the values that are no literals, if known
+    literals: tuple[str, ...] = ()
+    container: str | None = None  # "list" or "map"
+
+    @property
+    def kind(self) -> str | None:
+        return next(iter(self.kinds)) if len(self.kinds) == 1 else None
+
+
+_UNKNOWN = _Operand(frozenset([None]))
+_VARIABLE_OPERANDS = {
+    f"contract.{name}": _Operand(frozenset([kind]), (), container if separator else None)
+    for name, kind in _VARIABLE_KINDS.items()
+    for container, separator, _ in [VARIABLES[f"contract.{name}"][0].partition("<")]
+}
 
 
 def iter_literals(expression: str) -> Iterator[tuple[str, str]]:
     """Yield each text that `expression` compares with a variable or its items, and its kind."""
-    lists = re.findall(f"({_LIST}){_MACRO}", expression)
-    for operand, kind in _list_operands(expression):
-        whole = rf"{operand}(?!\s*[\[.])"
-        patterns = [rf"{_LITERALS}{_OPERATOR}{whole}", rf"{whole}{_OPERATOR}{_LITERALS}(?!\s*[+.])"]
-        if kind != "use" and ("column_uses" in operand or "attached_frames" in operand):  # A map
-            patterns.append(rf"{operand}\s*\[\s*{_LITERALS}\s*\]")
-        else:
-            patterns.append(rf"{operand}\s*\[\s*\d+\s*\]{_OPERATOR}{_LITERALS}")
-        texts = [
-            match[1]
-            for pattern in patterns
-            for match in re.finditer(pattern, expression)
-            if not expression[: match.start()].rstrip().endswith("+")  # Part of a longer text
-        ]
-        texts += [
-            items
-            for items, item in lists
-            if re.search(rf"\b{item}{_OPERATOR}{whole}|{whole}{_OPERATOR}{item}\b", expression)
-            or re.search(rf"{operand}\s*\[\s*{item}\s*\]", expression)
-        ]
-        yield from ((text, kind) for item in texts for text in list_string_literals(item))
+    return (item for item in _list_comparisons(expression) if item[1] != _COLUMN_SUFFIX)
 
 
 def list_column_suffixes(expression: str) -> list[str]:
     """Return each `name` for which `expression` tests a column with `endsWith(".name")`."""
-    call = rf"\s*\.\s*endsWith\s*\(\s*({STRING_LITERAL_PATTERN})\s*\)"
-    literals = (
-        literal
-        for operand, kind in _list_operands(expression)
-        if kind == "column"
-        for literal in re.findall(operand + call, expression)
-    )
-    return [literal[2:-1] for literal in literals if literal[1] == "."]
+    return [text for text, kind in _list_comparisons(expression) if kind == _COLUMN_SUFFIX]
 
 
 def check_literals(
@@ -106,15 +97,69 @@ def check_literals(
         )
 
 
-def _list_operands(expression: str) -> list[tuple[str, str]]:
-    """Return `_OPERANDS`, and each variable of a macro that iterates over one kind only."""
-    kinds_by_item: dict[str, list[str]] = {}
-    for operand, kind in _OPERANDS:
-        for item in re.findall(operand + _MACRO, expression):
-            kinds_by_item.setdefault(item, []).append(kind)
-    items = re.findall(_MACRO, expression)
-    return _OPERANDS + [
-        (rf"(?<![\w.]){item}\b", kinds[0])
-        for item, kinds in kinds_by_item.items()
-        if len(set(kinds)) == 1 and len(kinds) == items.count(item)
+def _list_comparisons(expression: str) -> list[tuple[str, str]]:
+    comparisons: list[tuple[str, str]] = []
+    if expression:
+        _infer_operand(RULE_DIALECT.parse_expression(expression), _VARIABLE_OPERANDS, comparisons)
+    return comparisons
+
+
+def _infer_operand(
+    node: Node, scope: Mapping[str, _Operand], comparisons: list[tuple[str, str]]
+) -> _Operand:
+    """Describe the value of `node`, and append each (literal, kind) in it to `comparisons`."""
+    if node.kind == "string":
+        return _Operand(literals=(node.text,))
+    if node.kind == "identifier":
+        # The accumulator of `filter` and `map` starts as an empty list.
+        return _Operand(container="list") if node.text[0] == "@" else scope.get(node.text, _UNKNOWN)
+    if node.kind == "comprehension":
+        items, step = node.children
+        item = replace(_infer_operand(items, scope, comparisons), container=None)
+        return _infer_operand(step, {**scope, node.text: item}, comparisons)
+    operands = [_infer_operand(child, scope, comparisons) for child in node.children]
+    if node.kind in ("list", "map"):
+        return _unite_operands(operands[:: 2 if node.kind == "map" else 1], node.kind)
+    return _infer_call(node.text, operands, comparisons)
+
+
+def _infer_call(
+    function: str, operands: Sequence[_Operand], comparisons: list[tuple[str, str]]
+) -> _Operand:
+    match function, operands:
+        case "_==_" | "_!=_" | "@in", [left, right]:
+            comparisons += _pair_literals(left, right)
+        case "_[_]", [_Operand(container="map") as mapping, key]:
+            comparisons += _pair_literals(mapping, key)
+            if mapping.kind == "column":
+                return _Operand(frozenset(["use"]), container="list")
+        case "_[_]", [_Operand(container="list") as items, _]:
+            return _Operand(items.kinds)
+        case "_+_", _ if any(item.container == "list" for item in operands):
+            return _unite_operands(operands, "list")
+        case "_?_:_", [_, *branches]:
+            united = _unite_operands(branches, branches[0].container or branches[1].container)
+            return replace(united, literals=tuple(filter(None, united.literals)))  # "" is a default
+        case "startsWith" | "endsWith" | "contains", [value, part] if (
+            value.kind in _LOWER_CASE_KINDS
+        ):
+            for text in part.literals:
+                comparisons.append((text, "substring"))
+                if (function, value.kind, text[:1]) == ("endsWith", "column", "."):
+                    comparisons.append((text[1:], _COLUMN_SUFFIX))
+    return _UNKNOWN
+
+
+def _unite_operands(operands: Sequence[_Operand], container: str | None) -> _Operand:
+    kinds = frozenset(kind for item in operands for kind in item.kinds)
+    return _Operand(kinds, tuple(text for item in operands for text in item.literals), container)
+
+
+def _pair_literals(left: _Operand, right: _Operand) -> list[tuple[str, str]]:
+    return [
+        (text, variable.kind)
+        for variable, other in ((left, right), (right, left))
+        if variable.kind is not None
+        for text in other.literals
+        if text not in variable.literals
     ]

@@ -13,6 +13,7 @@ from math import prod
 from typing import Any
 
 from consentry.ir.plan import PlanRequest
+from consentry.model.errors import InvalidRequestError
 from consentry.policy.compound_readings import list_possible_values
 from consentry.policy.expressions import (
     STRING_LITERAL_PATTERN,
@@ -20,7 +21,9 @@ from consentry.policy.expressions import (
     list_string_literals,
 )
 from consentry.policy.parameter_uses import is_used_as_list, list_cast_scales
+from consentry.policy.syntax import Node
 from consentry.policy.time_readings import list_time_readings
+from consentry.policy.variables import RULE_DIALECT
 
 _READING_COUNT_MAX = 256
 _ROUNDING_MODES = (ROUND_HALF_EVEN, ROUND_HALF_UP)  # Which one applies depends on the source type
@@ -28,8 +31,7 @@ _ROUNDING_CONTEXT = Context(prec=39)
 _TIME_TEXT = re.compile(r"\d{1,2}(:\d{1,2}){1,2}(?!\d)", re.ASCII)
 _NUMBER_LITERAL = re.compile(r"(?<![\w.])-?\d+(?:\.\d+)?(?:[eE][-+]?\d+)?")
 _TOKEN = re.compile(rf"{STRING_LITERAL_PATTERN}|&&|\|\||\w+(?:\s*\()?|.", re.DOTALL)
-# The group is empty unless one field is selected, as in `parameters.exists(name, ...)`.
-_PARAMETER_FIELD = re.compile(r"\bparameters\b(?:\s*\.\s*(\w++)(?!\s*\())?")
+_PARAMETERS = Node("identifier", "contract.parameters")
 _SIZE_TEST = re.compile(r"\bsize\s*\([\w.\s]*\)\s*[<>=!]=?\s*\d+(?![\w.])")
 # A whole term that gives an optional parameter a default. Its groups are the two branches.
 _BRANCH = r"((?:[^()?:]|\((?:[^()]|\([^()]*\))*\))*)"
@@ -88,8 +90,21 @@ def iter_number_readings(parameters: dict[str, Any]) -> Iterator[dict[str, Any]]
 
 def reads_parameters(expression: str, names: Collection[str]) -> bool:
     """Return whether `expression` may read one of the parameters `names`, given in lower case."""
-    fields = _PARAMETER_FIELD.findall(expression)
-    return bool(names) and any(not field or field.lower() in names for field in fields)
+    if not (names and expression):
+        return False
+    try:
+        return _selects_parameter(RULE_DIALECT.parse_expression(expression), names)
+    except InvalidRequestError:
+        return True
+
+
+def _selects_parameter(node: Node, names: Collection[str]) -> bool:
+    match node:
+        case Node("call", "_[_]", (mapping, Node("string", name))) | Node(
+            "call", "@in", (Node("string", name), mapping)
+        ) if mapping == _PARAMETERS:
+            return name.lower() in names
+    return node == _PARAMETERS or any(_selects_parameter(item, names) for item in node.children)
 
 
 def is_boolean(value: Any) -> bool:

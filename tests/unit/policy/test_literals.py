@@ -15,6 +15,13 @@ LIST_FORMS = [
     "{variable}.all(item, !(item in [{value}]))",
     "[{valid}, {value}].exists(item, item in {variable})",
     "{variable}[0] != {value}",
+    "{variable} == [\n{value},  // it's blocked\n{valid}]",
+    "{variable} == [{value}, {variable}[0]]",
+    "{variable}.exists(x, x == {value}) && contract.approvers.exists(x, x == 'bank_01')",
+    "{variable}.filter(x, x != {valid}).exists(y, (y) == ({value}))",
+    "{value} in {variable} + {variable}",
+    "{variable}.exists(x, x in {{{value}: 1.5}})",
+    "{variable}[0] == (contract.reuse ? {valid} : r{value})",
 ]
 # Each variable, with a value that it can have and values that it cannot
 LIST_VARIABLES = {
@@ -51,6 +58,9 @@ def test_impossible_item_is_refused(form, variable):
     ("form", "valid", "value"),
     [
         ("contract.requester == {}", "bank_01", "*"),
+        ("contract.purpose == {}", "research", "*"),
+        ("contract.columns.exists(c, c.startsWith({}))", "accounts.", "Accounts."),
+        ("contract.columns.exists(c, c.endsWith({}))", "name", "Name"),
         ("contract.requester_user in [{}]", "team/ann", "bank_01/ann"),
         ("contract.partition_by != {}", "", "Payee_Bank"),
         ("contract.template_hash == {}", "0a" * 32, "0a0a0a0a"),
@@ -70,6 +80,12 @@ def test_impossible_value_is_refused(form, valid, value):
     "when",
     [
         'contract.tables.exists(t, t + ".balance" in contract.columns)',
+        'contract.reuse // was: contract.requester == "*"',
+        '[contract.requester, contract.title] == ["bank_01", "*"]',
+        'contract.tables.exists(x, contract.parameters.ids.exists(x, x == "A*"))',
+        '(contract.reuse ? contract.requester : "none") == "none"',
+        'contract.parameters.value in [null, 1u, -1, 2.5, b"*", {}, []]',
+        " || ".join(['contract.requester == "bank_01"'] * 100),
         'contract.tables.exists(x, x == "accounts") && contract.owners.exists(x, x == "bank_01")',
         'contract.tables.exists(x, true) && contract.parameters.ids.exists(x, x == "A*")',
         'contract.columns.exists(c, c.startsWith("accounts.") && contract.title == "*")',
@@ -88,3 +104,14 @@ def test_suggestions_for_a_column_are_valid(name):
     check_document(create_rules(any_table))
     with pytest.raises(InvalidPolicyError, match="custmer_name"):
         check_document(create_rules(any_table.replace("customer", "custmer")))
+
+
+def test_field_selection_is_a_map_key():
+    check_document(create_rules("has(contract.attached_frames.cases)"))
+    assert_refused("has(contract.column_uses.name)", "name")
+
+
+def test_misspelled_member_in_a_commented_list_is_refused():
+    when = 'contract.requester in [\n"bank_1",  // sanctioned\n"bank_01"]'
+    with pytest.raises(InvalidPolicyError, match="member 'bank_1'"):
+        check_document(create_rules(when))

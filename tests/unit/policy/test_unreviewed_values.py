@@ -10,6 +10,7 @@ from consentry.contracts.hashes import get_template_hash
 from consentry.policy.children import is_within_limits
 from consentry.policy.document import parse_policy
 from consentry.policy.evaluation import evaluate_contract, evaluate_review
+from consentry.policy.parameter_readings import reads_parameters
 from consentry.wire.parameter_limits import ParameterLimits
 from tests.support.policies import create_contract
 
@@ -120,3 +121,20 @@ def test_every_kind_of_limit_refuses_a_value_that_can_evade_it(limits, condition
 def test_max_items_allows_a_list_that_is_only_searched(value):
     computation = create_contract(sql="FROM t WHERE id IN $x").computation
     assert is_within_limits(computation, "x", value, ParameterLimits(max_items=3))
+
+
+@pytest.mark.parametrize(
+    ("expression", "is_read"),
+    [
+        ('contract.parameters["days"] > 30', False),
+        ('"days" in contract.parameters && (contract.parameters).days > 30', False),
+        ('contract.parameters.days > 30 && contract.title != "parameters" // parameters', False),
+        ("contract.parameters['Window_End'] > 30", True),
+        ("contract.parameters // comment\n.window_end > 30", True),
+        ('contract.parameters["window" + "_end"] > 30', True),
+        ("contract.parameters.exists(name, name == 'days')", True),
+        ("[contract.parameters].exists(values, values.days > 30)", True),
+    ],
+)
+def test_rule_reads_only_the_parameters_that_it_selects(expression, is_read):
+    assert reads_parameters(expression, ["window_end"]) == is_read
