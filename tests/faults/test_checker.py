@@ -71,6 +71,12 @@ def add_keys_to_a_transfer(script, byte_count):
     script.transfers[-1]["byte_count"] = byte_count
 
 
+def add_partitioned_condition(script):
+    script.add_partitioned_analysis("a")
+    (submission,) = (e for e in script.entries if e["op"] == "submit" and e["key"] == "partitioned")
+    submission["terms"]["condition"] = "true_conditions"
+
+
 def add_transitive_reuse(script):
     script.reusing["terms"]["is_saved"] = True
     script.add_analysis("third", 42, origin="reusing")
@@ -288,6 +294,10 @@ def add_outputs_without_a_term(script):
 VIOLATIONS = {
     "P1": {
         "officer_approves_after_the_release": lambda s: s.add_reviewed_analysis("approve", 104),
+        "rule_approves_a_condition_on_other_partitions": add_partitioned_condition,
+        "rule_approves_a_condition_for_another_recipient": lambda s: s.add_analysis(
+            "conditional", 100, condition="true_conditions", recipient="e"
+        ),
         "officer_rejects": lambda s: s.add_reviewed_analysis("reject", 100),
         "policy_rejects_before_the_fetch": add_fetch_under_a_rejecting_policy,
         "unknown_contract": lambda s: s.add_release("unknown", 100),
@@ -580,6 +590,14 @@ PERMITTED = {
     "listed_function": lambda s: s.add_analysis(
         "model", 100, function="add_nonce", purpose="fraud_2"
     ),
+    "owner_reviews_a_condition_on_other_partitions": lambda s: (
+        add_partitioned_condition(s),
+        s.add_call("approve", 100, bank="b", key="partitioned", condition=None),
+    ),
+    "rule_approves_a_condition_on_the_requesters_rows": lambda s: s.add_analysis(
+        "conditional", 100, condition="true_conditions"
+    ),
+    "rule_approves_another_recipient": lambda s: s.add_analysis("plain", 100, recipient="e"),
     "approval_overtaken_by_a_revocation": lambda s: add_endorsement(
         s, 100.5, outcome="refused", reason="revoked"
     ),

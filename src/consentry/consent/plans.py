@@ -10,16 +10,17 @@ from consentry.consent.refusals import create_unsafe_form_error
 from consentry.consent.resources.data import EngineResources
 from consentry.contracts.draft_checks import DraftChecks
 from consentry.contracts.shapes import Shape, ShapePlan
-from consentry.ir.plan import ColumnUsage, ContainedPlan, FormRequest, Plan, PlanRequest
+from consentry.ir.plan import ColumnUsage, ContainedPlan, FormRequest, GroupGuard, Plan, PlanRequest
 from consentry.ir.plan_digest import compute_plan_digest
 from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.errors import InvalidContractError, OverloadedError
 from consentry.model.version import VERSION
 from consentry.policy.guards import find_unmeasured_size
-from consentry.protocol.containment import find_excess, find_new_uses
+from consentry.protocol.containment import find_excess, find_new_uses, is_fragment_declared
 from consentry.runtime.cache import LruCache
 from consentry.runtime.priority import attribute_work
 from consentry.wire.contract import Contract
+from consentry.wire.flows import create_flows
 
 _CACHE_SIZE = 512
 _DRAFT_CACHE_BYTES = 2 << 20
@@ -64,6 +65,23 @@ class Plans:
                 raise create_unsafe_form_error(contract.conditions, violation)
             if cause := find_unmeasured_size(contract, None, contract.conditions.min_group_size):
                 raise InvalidContractError(f"conditions: {cause}")
+
+    async def find_widened_table(self, contract: Contract, guard: GroupGuard | None) -> str | None:
+        """Return a table of which this member would release less if `guard` were the contract's."""
+        if guard == contract.computation.group_guard:
+            return None
+        if not (approved := contract.get_fragments(self._resources.member)):
+            return None
+        computation = replace(contract.computation, group_guard=guard)
+        try:
+            flows = create_flows(
+                await self._derive_plan(replace(contract, computation=computation))
+            )
+        except InvalidContractError:
+            return approved[0].table
+        fragments = (await self._derive_plan(contract)).get_fragments(self._resources.member)
+        widened = (item.table for item in fragments if not is_fragment_declared(flows, item))
+        return next(widened, None)
 
     async def add_current_uses(self, contract_id: str, contract: Contract) -> Contract:
         """Return `contract` with the uses that an earlier planner missed, or else `contract`.

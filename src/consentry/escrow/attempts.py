@@ -14,7 +14,11 @@ from consentry.escrow.messages import EXECUTION_TIMEOUT_SECONDS, ExecuteRun
 from consentry.escrow.store.retained_inputs import ReleasePull, RetainedInputs
 from consentry.ir.plan import ContainedPlan
 from consentry.model.errors import UnavailableError
-from consentry.protocol.constraints import Constraints, merge_constraints
+from consentry.protocol.constraints import (
+    Constraints,
+    check_requester_conditions,
+    merge_constraints,
+)
 from consentry.protocol.releasing import check_plan_ids
 from consentry.runtime.tasks import gather_or_cancel
 from consentry.wire.consent import Snapshots
@@ -96,6 +100,7 @@ class AttemptRunner:
             await resources.engine.check_postconditions(constraints.conditions.post, None)
             await self._attempts.confirm_preconditions(held, EXECUTION_TIMEOUT_SECONDS)
             constraints = merge_constraints(entry.contract, held.permits)  # Of the final permits
+            check_requester_conditions(entry.contract, held.permits)
             return await operation(
                 Execution(entry, held, workspace, plan, constraints, self._retained)
             )

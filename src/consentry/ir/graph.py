@@ -99,6 +99,7 @@ class ResultPartitioning(Struct, frozen=True):
 
     column_name: str
     members: tuple[str, ...]
+    omitted_members: tuple[str, ...] = ()  # A row that names one of them is for nobody
 
     def find_column(self, names: Sequence[str]) -> int | None:
         """Return the index of the column among `names`, unless it is absent or ambiguous."""

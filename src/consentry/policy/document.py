@@ -90,6 +90,14 @@ class Policy(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
         sizes = (limits.min_group_size for limits in self._find_limits(table))
         return next((size for size in sizes if size is not None), None)
 
+    def is_hash_entry(self, name: str | None) -> bool:
+        """Return whether the entry `name` is a template, or a rule that reads the template hash."""
+        return any(
+            isinstance(entry, Template) or "template_hash" in entry.when
+            for entry in self.entries
+            if entry.name == name
+        )
+
     def has_min_group_size(self, table: str) -> bool:
         """Return whether a table limit, a rule or a template can demand groups of `table`."""
         return (self.get_min_group_size(table) or 1) > 1 or not all(

@@ -2,6 +2,8 @@
 
 from collections.abc import Collection
 
+from msgspec.structs import replace
+
 from consentry.ir.plan import ATTACHED_SCHEMA, FormRequest, GroupGuard
 from consentry.policy.document import Policy
 from consentry.policy.variables import get_column_uses
@@ -66,9 +68,19 @@ def find_token_violations(contract: Contract, member: str, policy: Policy) -> li
 
 
 def create_form_request(
-    contract: Contract, member: str, policy: Policy, *, has_min_group_size: bool
+    contract: Contract,
+    member: str,
+    policy: Policy,
+    *,
+    has_min_group_size: bool,
+    is_officer_size: bool = False,
 ) -> FormRequest | None:
-    """Return None unless a limit of `member` depends on whether the query's form is safe."""
+    """Return None unless a limit of `member` depends on whether the query's form is safe.
+
+    With `is_officer_size`, the size also covers the tables that `policy` does not limit.
+    """
+    if has_min_group_size and not contract.get_tables(member):
+        return _create_non_owner_request(contract, member)
     tables = {
         table
         for (table, column), uses in get_column_uses(contract, member).items()
@@ -77,8 +89,9 @@ def create_form_request(
         and "output" not in allowed
     }
     if has_min_group_size:
-        own_tables = contract.get_tables(member)  # An officer's size may be meant for any of them
-        tables.update(list(filter(policy.has_min_group_size, own_tables)) or own_tables)
+        own_tables = contract.get_tables(member)
+        limited = [] if is_officer_size else list(filter(policy.has_min_group_size, own_tables))
+        tables.update(limited or own_tables)
     keys = _list_table_keys(contract, member, tables)
     if not keys and not has_min_group_size:
         return None
@@ -105,6 +118,28 @@ def create_form_request(
         secret_subjects,
         has_min_group_size,
     )
+
+
+def _create_non_owner_request(contract: Contract, member: str) -> FormRequest:
+    """The size of a member whose tables are not read covers each table and attached run."""
+    frames = {(ATTACHED_SCHEMA, item.name) for item in contract.attached_frames}
+    tables = [
+        item for item in contract.computation.tables if (item.owner, item.table) not in frames
+    ]
+    return FormRequest(
+        contract.computation,
+        contract.parameters,
+        tuple((item.owner, item.table) for item in tables),
+        _list_interested_owners(contract, member),
+        join_columns=tuple((item.table, item.subject.lower()) for item in tables if item.subject),
+    )
+
+
+def restrict_guard(contract: Contract, member: str, policy: Policy) -> GroupGuard | None:
+    """Return the part of the contract's guard that the policy of `member` demands."""
+    limited = list(filter(policy.has_min_group_size, contract.get_tables(member)))
+    guard, keys = contract.computation.group_guard, _list_table_keys(contract, member, limited)
+    return replace(guard, tables=keys) if guard and keys else None
 
 
 def is_join_column(policy: Policy, table: str, column: str) -> bool:

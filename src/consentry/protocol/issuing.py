@@ -29,6 +29,7 @@ from consentry.protocol.attaching import (
     find_widened_term,
     get_result_terms,
 )
+from consentry.protocol.constraints import is_implied
 from consentry.protocol.retaining import get_term_scope, list_permit_terms
 from consentry.wire.consent import Attempt, Permit
 from consentry.wire.contract import Conditions, Contract, is_recipient
@@ -70,6 +71,7 @@ class IssuerState:
     plan_id: str  # Execution only: the issuer's own plan, which `containment` has accepted
     has_column_limits: bool = False  # Its policy limits the columns of a table that the plan reads
     has_fragments: bool = False  # The plan reads a table of the issuer
+    is_approved_by_hash: bool = False  # `decision` is that of a template, or of a rule with a hash
     outcome: Outcome | None  # Of the run. Only the requester's member has it.
     roster: Roster
     policy_version: int
@@ -114,6 +116,7 @@ def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, G
         attached[origin_id] = _check_attached_origin(request, state, state.origins[origin_id])
         carried = state.origins[origin_id].contract.conditions.merge(attached[origin_id].conditions)
         added = added.merge(replace(carried, pre=()))
+    _check_carried_conditions(request, state, attached)
     conditions = contract.conditions.merge(added)
     #    Its own preconditions come first, so the requester's reveal nothing about refused rows.
     conditions = replace(conditions, pre=state.decision.conditions.merge(conditions).pre)
@@ -154,6 +157,7 @@ def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, G
         state.has_column_limits,
         retention=list_permit_terms(attempt, state.decision, state.stored_keys),
         is_provisional=bool(conditions.pre) and state.has_fragments,
+        omitted_members=_list_omitted_members(request, state),
     )
     return permit, guarded
 
@@ -309,6 +313,32 @@ def _check_attached_origin(
     if cause is not None and not (origin.reuse and origin.reuse.admits(request.contract)):
         raise create_attachment_error(issuer, cause)
     return decision
+
+
+def _check_carried_conditions(
+    request: PermitRequest, state: IssuerState, attached: Mapping[str, DecisionRecord]
+) -> None:
+    """P1: an origin's own conditions test no hidden rows, since their owners did not see them."""
+    contract = request.contract
+    if request.attempt.kind != "execution" or not contract.hides_rows_from_requester:
+        return
+    known = contract.conditions.merge(state.decision.conditions)
+    for origin_id, decision in attached.items():
+        own = state.origins[origin_id].contract.conditions
+        if contract.flows.fragments and not is_implied(own, known.merge(decision.conditions)):
+            raise create_attachment_error(
+                request.issuer,
+                f"its conditions would test rows that {contract.requester} does not receive. "
+                "Repeat them in this contract's conditions, so that the owners review them",
+            )
+
+
+def _list_omitted_members(request: PermitRequest, state: IssuerState) -> tuple[str, ...]:
+    """P1: no hash covers `recipients`, so a refusal would show whether an omitted one has rows."""
+    contract = request.contract
+    if request.attempt.kind != "execution" or not (contract.deliver and state.is_approved_by_hash):
+        return ()
+    return tuple(sorted({item.name for item in state.roster} - set(contract.recipient_members)))
 
 
 def _allows_reuse(

@@ -28,6 +28,7 @@ from consentry.wire.attachments import AttachedFrame
 from consentry.wire.consent import Attempt, Permit
 from consentry.wire.contract import Conditions, Contract
 from consentry.wire.records import PermitSet, ScopeGeneration
+from consentry.wire.runs import get_requester
 from consentry.wire.signing import Signer
 
 
@@ -101,6 +102,7 @@ class ResultContent:
     row_count: int
     deleted_at: float | None  # By the clock of the node that deleted it
     is_evicted: bool = False  # Whether a user of the escrow deleted it
+    is_partitioned: bool = False
 
 
 # What would leave, as the sender's own ledger describes it
@@ -260,11 +262,15 @@ def _check_result(escrow: str, result: ResultContent, permits: Mapping[str, Perm
             raise create_expired_error(escrow)
         raise create_revoked_error(escrow, None)
     for issuer, permit in permits.items():
-        check_result_conditions(issuer, permit.conditions, result.conditions, result.row_count)
+        row_count: int | None = result.row_count
+        if result.is_partitioned and issuer == get_requester(result.run_id):
+            # P1: by lowering its row limit, that member could count the rows of all partitions.
+            row_count = result.conditions.max_result_rows
+        check_result_conditions(issuer, permit.conditions, result.conditions, row_count)
 
 
 def check_result_conditions(
-    issuer: str, required: Conditions, checked: Conditions, row_count: int
+    issuer: str, required: Conditions, checked: Conditions, row_count: int | None
 ) -> None:
     """P1: a result that was checked against `checked` meets what `issuer` requires today."""
     if not replace(checked, max_result_rows=row_count).implies(required):

@@ -26,8 +26,8 @@ class Conditions(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=
     pre: tuple[str, ...] = ()  # CEL, evaluated at each owner
     post: tuple[str, ...] = ()  # SQL over the relation `result`
     strict_groups: bool = False  # Without effect. Documents of releases up to 0.5.0 have it
-    # A size for the subjects of the tables that a `GroupGuard` does not list. Only nodes of release
-    # 0.6.0 set it.
+    # A size for the subjects of the tables that a `GroupGuard` does not list: a non-owner's, or
+    # one that an officer added under release 0.6.0. Only a node sets it.
     min_result_group_size: int = 1
 
     @property
@@ -224,6 +224,11 @@ class Contract(Tagged, frozen=True, kw_only=True, omit_defaults=True, forbid_unk
         if self.deliver is None:
             return None
         return ResultPartitioning(self.deliver.partition_by, tuple(self.recipient_members))
+
+    @property
+    def hides_rows_from_requester(self) -> bool:
+        """Whether a condition can test result rows that the requester's member does not receive."""
+        return self.deliver is not None or self.requester not in self.recipient_members
 
     @property
     def attached_frames(self) -> list[AttachedFrame]:

@@ -3,9 +3,10 @@
 import pyarrow
 import pytest
 
-from consentry import InvalidContractError
+from consentry import InvalidContractError, RefusedError
 from tests.support.alliances import (
     TIMEOUT_SECONDS,
+    assert_refused,
     create_contract,
     create_policy,
     wait_for_review,
@@ -92,12 +93,81 @@ def test_officer_neither_adds_nor_overlooks_such_a_precondition(analyst, officer
     assert officer.approve(run.contract_id, {"pre": ["input.row_count < 99"]}).state == "approved"
 
 
-@pytest.mark.xfail(strict=True, reason="an owner's policy does not see other approvers' conditions")
-def test_requesters_policy_cannot_test_another_partition(analyst, apply_policy):
+def create_post(bound):
+    """The largest id of bank_03 is 19."""
+    return {"post": [f"SELECT count(*) = 0 FROM result WHERE bank = 'bank_03' AND id > {bound}"]}
+
+
+@pytest.mark.parametrize("fields", [PARTITIONS, {"recipients": ["bank_03"]}])
+def test_requesters_policy_cannot_test_another_partition(analyst, apply_policy, fields):
+    apply_policy("bank_02", rules=[RULE])
+    row_limits = ({"max_result_rows": count} for count in (19, 20))
+    for conditions in (create_post(18), create_post(19), *row_limits):
+        apply_policy("bank_01", rules=[RULE | {"conditions": conditions}])
+        status = analyst.submit(create_query(ROWS_SQL, **fields)).wait(TIMEOUT_SECONDS)
+        assert (status.state, status.reason) == ("refused", "policy_violation")
+
+
+def test_requesters_policy_may_repeat_known_conditions(analyst, officer, apply_policy):
+    apply_policy("bank_01", rules=[RULE | {"conditions": {"max_result_rows": 30}}])
+    apply_policy("bank_02", rules=[RULE | {"conditions": {"max_result_rows": 25}}])
+    contract = create_query(ROWS_SQL, **PARTITIONS)
+    assert analyst.submit(contract).fetch_result(TIMEOUT_SECONDS).num_rows == 10
+    apply_policy("bank_02", rules=[RULE])
+    run = analyst.submit(contract | {"conditions": {"max_result_rows": 30}})
+    wait_for_review(officer, run)
+    officer.approve(run.contract_id)
+    assert run.fetch_result(TIMEOUT_SECONDS).num_rows == 10
+
+
+def test_requesters_later_row_limit_does_not_count_partitions(analyst, apply_policy):
+    run = analyst.submit(create_query(ROWS_SQL, **PARTITIONS))
+    assert run.fetch_result(TIMEOUT_SECONDS).num_rows == 10
+    apply_policy("bank_01", rules=[RULE | {"conditions": {"max_result_rows": 20}}])
+    with pytest.raises(RefusedError, match="has tightened its conditions"):
+        run.fetch_result(TIMEOUT_SECONDS)
+
+
+@pytest.mark.xfail(strict=True, reason="a recipient's conditions may protect its own rows")
+def test_recipients_policy_cannot_test_another_partition(analyst, apply_policy):
     states = []
-    for bound in (18, 19):  # The largest id of bank_03 is 19
-        post = f"SELECT count(*) = 0 FROM result WHERE bank = 'bank_03' AND id > {bound}"
-        apply_policy("bank_01", rules=[RULE | {"conditions": {"post": [post]}}])
-        run = analyst.submit(create_query(ROWS_SQL, **PARTITIONS))
+    for bound in (17, 18):  # The largest id of bank_01 is 18
+        post = f"SELECT count(*) = 0 FROM result WHERE bank = 'bank_01' AND id > {bound}"
+        apply_policy("bank_03", rules=[RULE | {"conditions": {"post": [post]}}])
+        run = analyst.submit(create_query(ROWS_SQL, approvers=["bank_03"], **PARTITIONS))
         states.append(run.wait(TIMEOUT_SECONDS).state)
     assert states[0] == states[1]
+
+
+@pytest.mark.parametrize("conditions", [create_post(18), create_post(19), {"max_result_rows": 19}])
+def test_attached_runs_conditions_need_a_review(analyst, officer, conditions):
+    origin = analyst.submit(
+        create_query(
+            f"{ROWS_SQL} WHERE id = 0", recipients=PARTITIONS["recipients"], conditions=conditions
+        )
+    )
+    origin.fetch_result(TIMEOUT_SECONDS)
+    contract = create_query(f"{ROWS_SQL} WHERE id >= (SELECT id FROM attached.start)", **PARTITIONS)
+    assert_refused(analyst.submit(contract, attachments={"start": origin}), "policy_violation")
+    run = analyst.submit(contract | {"conditions": conditions}, attachments={"start": origin})
+    wait_for_review(officer, run)
+    officer.approve(run.contract_id)
+    expected_state = "ready" if conditions == create_post(19) else "refused"
+    assert run.wait(TIMEOUT_SECONDS).state == expected_state
+
+
+def test_template_does_not_show_whether_an_omitted_recipient_has_rows(analyst, apply_policy):
+    contract = create_query(f"{ROWS_SQL} WHERE id > $bound", **PARTITIONS)
+    contract |= {"recipients": ["bank_01"], "parameters": {"bound": 0}}
+    apply_policy("bank_02", **create_entries(analyst, "template", contract, {}))
+    for bound, expected_ids in {17: [18], 18: [], 19: []}.items():
+        run = analyst.submit(contract | {"parameters": {"bound": bound}})
+        assert run.fetch_result(TIMEOUT_SECONDS)["id"].to_pylist() == expected_ids
+
+
+@pytest.mark.parametrize("value", ["upper(bank)", "nullif(bank, 'bank_03')"])
+def test_template_still_refuses_a_row_that_names_no_member(analyst, apply_policy, value):
+    contract = create_query(f"SELECT id, {value} AS bank FROM bank_02.accounts", **PARTITIONS)
+    contract |= {"recipients": ["bank_01"]}
+    apply_policy("bank_02", **create_entries(analyst, "template", contract, {}))
+    assert_refused(analyst.submit(contract), "postcondition_failed")

@@ -46,7 +46,8 @@ def alliance(create_module_alliance):
 def submit_query(alliance, sql, **fields):
     owners = ["bank_01", "bank_02"] if "alliance." in sql else ["bank_02"]
     contract = create_contract(sql=sql, owners=owners, escrows=["bank_03"], parameters={}, **fields)
-    frames = {"cases": pyarrow.table({"id": list(range(20)) * 5})} if "attached." in sql else None
+    cases = pyarrow.table({"id": list(range(20)) * 5, "weight": range(100)})
+    frames = {"cases": cases} if "attached." in sql else None
     return alliance.connect("bank_01").submit(contract, attachments=frames)
 
 
@@ -100,3 +101,70 @@ def test_size_of_an_attached_run_is_measured_on_its_rows(alliance):
     assert run.fetch_result(TIMEOUT_SECONDS).column(0).to_pylist() == [100]
     run = submit_attaching("SELECT sum(n) FROM attached.origin WHERE id = 7")
     assert_refused(run, "postcondition_failed")
+
+
+def get_owner_decision(alliance, contract):
+    decisions = alliance.connect("bank_01").explain(contract).expected_decisions
+    return next(item for item in decisions if item.member == "bank_02")
+
+
+@pytest.mark.parametrize("entry_kind", ["template", "rule"])
+@pytest.mark.parametrize("setter", ["contract", "omit_small_groups", "other_owner"])
+def test_hash_does_not_cover_the_rows_that_anothers_size_releases(
+    alliance, apply_policy, setter, entry_kind
+):
+    sql = LARGE_GROUPS_SQL.replace("bank_02.", "alliance.")
+    contract = create_contract(
+        sql=sql, owners=["bank_01", "bank_02"], escrows=["bank_03"], parameters={}
+    )
+    template_hash = alliance.connect("bank_01").explain(contract).template_hash
+    entries = {"rules": [], "templates": [{"name": "totals", "hash": template_hash}]}
+    if entry_kind == "rule":
+        when = f'contract.template_hash == "{template_hash}"'
+        entries = {"rules": [{"name": "totals", "when": when, "action": "approve"}]}
+    apply_policy("bank_02", **entries)
+    assert get_owner_decision(alliance, contract).action == "approve"
+    if setter == "other_owner":
+        apply_policy("bank_01", tables={"accounts": SIZE})
+    else:
+        contract |= {"conditions": SIZE} if setter == "contract" else {setter: True}
+    decision = get_owner_decision(alliance, contract)
+    assert decision.action == "review"
+    assert "release more of accounts" in decision.message
+    apply_policy("bank_02", **entries, tables={"accounts": {"min_group_size": 2}})
+    assert get_owner_decision(alliance, contract).action == "approve"
+
+
+def test_hash_covers_a_size_that_releases_the_same_rows(alliance, apply_policy):
+    sql = "SELECT count(*) FROM bank_02.accounts JOIN bank_02.payments USING (id)"
+    contract = create_contract(sql=sql, owners=["bank_02"], escrows=["bank_03"], parameters={})
+    template = {
+        "name": "counts",
+        "hash": alliance.connect("bank_01").explain(contract).template_hash,
+    }
+    apply_policy("bank_02", rules=[], templates=[template])
+    assert get_owner_decision(alliance, contract | {"conditions": SIZE}).action == "approve"
+
+
+@pytest.mark.parametrize("bank", ["bank_02", "bank_03"])
+def test_officers_size_needs_a_safe_form_for_each_table(alliance, apply_policy, bank):
+    """bank_02 limits only `payments`, and bank_03 is no owner."""
+    tables = {"payments": SIZE | {"subject": "id"}} if bank == "bank_02" else {}
+    apply_policy(bank, rules=[], tables=tables)
+    sql = (
+        "SELECT sum(c.weight) FROM bank_02.accounts a JOIN attached.cases c ON c.id = a.balance "
+        "JOIN bank_02.payments p ON p.id = a.id"
+    )
+    run = submit_query(alliance, sql, approvers=[bank], conditions={"min_group_size": 2})
+    wait_for_review(officer := alliance.connect(bank, "officer"), run)
+    with pytest.raises(InvalidContractError, match=r"joins on accounts\.balance"):
+        officer.approve(run.contract_id, SIZE)
+
+
+def test_non_owner_waives_its_size_only_for_an_unsafe_form(alliance, apply_policy):
+    apply_policy("bank_01", rules=[RULE])
+    assert_refused(submit_query(alliance, LARGE_GROUPS_SQL), "policy_violation")
+    run = submit_query(alliance, "SELECT max(balance) FROM bank_02.accounts")
+    wait_for_review(officer := alliance.connect("bank_01", "officer"), run)
+    officer.approve(run.contract_id, waive_group_size=True)
+    assert run.fetch_result(TIMEOUT_SECONDS).column(0).to_pylist() == [119]

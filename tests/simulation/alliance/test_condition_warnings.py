@@ -7,8 +7,10 @@ import pytest
 
 from consentry.wire.contract import Conditions, DeliveryTerms
 from tests.simulation.alliance.test_conditions import RULE, apply_policy, submit_draft
+from tests.support.simulator.alliance.attachment_scenarios import _run_attaching
 from tests.support.simulator.alliance.data import TABLES
 from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.users import Analyst
 from tests.support.simulator.alliance.workload import OWNERS, REQUESTER
 from tests.support.simulator.mutation import Edit, apply_mutation
 from tests.support.simulator.runner import run_simulation
@@ -56,3 +58,32 @@ def test_rule_does_not_approve_the_contract(rule_conditions, fields, edit):
 )
 def test_rule_approves_other_conditions(rule_conditions, fields):
     assert run_simulation(release_without_officer(rule_conditions, fields))
+
+
+async def release_under_the_requesters_policy():
+    async with start_workload(0) as workload:
+        conditions = {"max_result_rows": ROW_LIMIT.max_result_rows}
+        await apply_policy(workload.world, REQUESTER, 1, rules=[RULE | {"conditions": conditions}])
+        await submit_draft(workload, **PARTITIONS)
+        await asyncio.sleep(10)
+        return workload.world.counts["released batches"] > 0
+
+
+async def deliver_under_an_origins_condition():
+    async with start_workload(0) as workload:
+        draft = workload.create_draft(recipients=PARTITIONS["recipients"], conditions=ROW_LIMIT)
+        origin = await workload.run_analysis(draft)
+        status = (await _run_attaching(workload, origin, **PARTITIONS)).status
+        assert status.state == "ready" or "its conditions would test rows" in status.message
+        return status.state == "ready"
+
+
+@pytest.mark.parametrize(
+    "scenario", [release_under_the_requesters_policy, deliver_under_an_origins_condition]
+)
+def test_unseen_conditions_refuse_a_partitioned_run(scenario, monkeypatch):
+    monkeypatch.setattr(Analyst, "_check_refusal", mock.Mock())  # The scenario causes the refusal
+    assert not run_simulation(scenario())
+    edit = Edit("protocol.constraints:is_implied", "return known", "return True or known")
+    with apply_mutation([edit]):
+        assert run_simulation(scenario())

@@ -104,7 +104,7 @@ async def endorse_before_upgrade(_):
     [
         (add_size_as_officer, OWNERS[0], "consent.approval.reviews:Reviews._check_group_size"),
         (add_size_as_officer, REQUESTER, "consent.approval.reviews:Reviews._check_group_size"),
-        (add_size_by_rule, REQUESTER, "policy.evaluation:_find_size_violation"),
+        (add_size_by_rule, REQUESTER, "policy.evaluation:_require_waiver"),
         (run_after_upgrade, "officer", "consent.approval.renewals:Renewals.check_earlier_size"),
         (run_after_upgrade, "contract", "consent.plans:Plans.check_own_group_size"),
         (endorse_before_upgrade, None, "policy.evaluation:add_officer_conditions"),

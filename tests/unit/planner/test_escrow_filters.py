@@ -33,6 +33,7 @@ def bank():
         f"{TOTAL} JOIN (VALUES (7)) v(id) USING (id)",
         f"{TOTAL} GROUP BY id HAVING max(id) = 7",
         "SELECT sum(balance) FILTER (id = 7) FROM bank_01.accounts",
+        "SELECT DISTINCT sum(balance) FILTER (id = 7) OVER () FROM bank_01.accounts",
         "SELECT sum(balance) FROM (FROM bank_01.accounts ORDER BY id LIMIT 1 OFFSET 7)",
         "SELECT balance FROM bank_01.accounts QUALIFY row_number() OVER (ORDER BY id) = 8",
         "SELECT DISTINCT ON (id >= 0) balance FROM bank_01.accounts ORDER BY id = 7 DESC",

@@ -107,12 +107,15 @@ def test_subject_is_released_only_to_measure_groups(clinics):
 
 
 @pytest.mark.parametrize("subjects", [None, {"visits": "person"}])
-def test_plan_that_reuses_a_step_has_no_check(clinics, subjects):
+def test_guarded_plan_reuses_no_step(clinics, subjects):
     step = "SELECT code, cost FROM alliance.visits JOIN alliance.regions USING (region)"
     origin = clinics.plan(f"WITH s AS ({step}) FROM s", save=["s"], subjects=subjects)
     sql = f"SELECT code, sum(cost) FROM ({step}) GROUP BY code"
-    plan = clinics.plan_reuse(sql, {}, [(origin.steps[0], {})], subjects=subjects)
+    steps = [(origin.steps[0], {})]
+    plan = clinics.plan_reuse(sql, {}, steps, subjects=subjects)
     assert (plan.fragments, plan.queries[0].group_check_sql) == ((), None)
+    assert clinics.plan(sql, subjects=subjects, is_guarded=True).queries[0].group_check_sql
+    assert clinics.plan_reuse(sql, {}, steps, subjects=subjects, is_guarded=True) is None
 
 
 @pytest.mark.parametrize(

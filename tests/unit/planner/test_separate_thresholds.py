@@ -5,6 +5,8 @@ from msgspec.structs import replace
 
 from consentry.ir.plan import GroupGuard
 from consentry.planner.api import create_plan
+from consentry.wire.contract import MIN_RESULT_GROUP_SIZE_PARAMETER
+from tests.support.planner.execution import fetch_table
 from tests.unit.planner.test_group_guards import banks, list_rows
 
 __all__ = ["banks"]
@@ -38,3 +40,15 @@ def test_omitted_groups_are_those_that_would_refuse_the_run(banks, sql, subjects
     assert kept_rows == all_rows
     assert set(fewer_rows) < set(all_rows)
     assert banks.find_group_failure(plan, smallest_size + 1) != "small"
+
+
+@pytest.mark.parametrize(("result_size", "is_passed"), [(1, True), (2, False)])
+def test_result_size_counts_the_subjects_of_an_unguarded_table(banks, result_size, is_passed):
+    tables = "bank_02.accounts JOIN bank_02.payments ON id = account"
+    sql = f"SELECT id, count(*) FROM {tables} GROUP BY 1"
+    request = banks.create_request(sql, subjects={"accounts": "id"})
+    guard = GroupGuard((("bank_02", "payments"),))
+    banks.stage(plan := create_plan(replace(request, group_guard=guard)))
+    values = {"_min_group_size": 1, MIN_RESULT_GROUP_SIZE_PARAMETER: result_size}
+    (row,) = fetch_table(banks.escrow, plan.queries[0].group_check_sql, values)[1].to_pylist()
+    assert (row["size"] >= 1) == is_passed

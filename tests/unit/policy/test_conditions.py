@@ -3,12 +3,15 @@
 import datetime
 
 import pytest
+from msgspec.structs import replace
 
 from consentry.contracts.hashes import get_template_hash
 from consentry.ir.plan import GroupGuard
 from consentry.policy.document import parse_policy
 from consentry.policy.evaluation import evaluate_contract
 from consentry.policy.loosening import list_loosenings
+from consentry.protocol.constraints import merge_constraints
+from consentry.wire.consent import Permit
 from consentry.wire.contract import Conditions
 from tests.support.policies import create_contract
 
@@ -496,3 +499,15 @@ def test_listed_value_as_a_label_is_approved_beside_a_call_on_another_column():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an alias may reach every cast")
 def test_list_as_a_label_is_approved_beside_a_cast_of_another_column():
     assert evaluate_template("SELECT $value AS label, id::TEXT FROM t", ["inactive"]) == "approve"
+
+
+@pytest.mark.parametrize(
+    ("is_owner", "subject", "expected_size"),
+    [(False, "amount", 5), (False, None, 1), (True, "amount", 1)],
+)
+def test_non_owners_size_covers_the_subject_of_an_unguarded_table(is_owner, subject, expected_size):
+    contract = create_contract(subject=subject, group_guard=GroupGuard(((None, "other"),)))
+    contract = replace(contract, approvers=(*contract.approvers, "bank_40"))
+    permits = dict.fromkeys(contract.approvers, Permit("", ""))
+    permits[contract.owners[0] if is_owner else "bank_40"] = Permit("", "", Conditions(None, 5))
+    assert merge_constraints(contract, permits).conditions.min_result_group_size == expected_size

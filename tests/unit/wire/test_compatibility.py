@@ -20,6 +20,10 @@ from tests.support.formats import (
 GUARDED_ADDITIONS: dict[str, str] = {
     "URGENT request LedgerBatch.operations.key_prefix": "the coordinator filters the replies",
     "NORMAL response ProposeAttempt.attached_conditions": "version 6 omits only that check",
+    "signed Permit.omitted_members": "an escrow of version 6 refuses the run for such a row",
+    "NORMAL request JoinRun.layout.graph.result_check.partitioning.omitted_members": (
+        "a node of version 6 refuses the run for such a row"
+    ),
     "NORMAL request PreviewApprovals": "the caller treats a node of version 6 as silent",
     "NORMAL response PreviewApprovals": "the caller treats a node of version 6 as silent",
     "struct consentry.ledger.archive.format.Manifest.is_redacted": "only saves a second pass",

@@ -16,7 +16,7 @@ def find_disclosing_condition(contract: Contract, member: str, added: Conditions
     """
     if member == contract.requester and not contract.get_fragments(member):
         return None
-    if contract.deliver is None and contract.requester in contract.recipient_members:
+    if not contract.hides_rows_from_requester:
         return None
     own = replace(contract.conditions, strict_groups=False)
     if added.merge(own) == added:

@@ -26,7 +26,7 @@ from consentry.consent.scopes import (
 )
 from consentry.ledger.interface import Record, get_next_void_key
 from consentry.model.encoding import compute_digest, decode, encode
-from consentry.policy.document import Policy, Template
+from consentry.policy.document import Policy
 from consentry.policy.evaluation import (
     EVALUATION_VERSION,
     Evaluation,
@@ -34,7 +34,7 @@ from consentry.policy.evaluation import (
     evaluate_contract,
     evaluate_review,
 )
-from consentry.policy.guards import create_form_request
+from consentry.policy.guards import create_form_request, restrict_guard
 from consentry.policy.retention import iter_terms
 from consentry.protocol.approving import (
     get_coverage_end,
@@ -190,10 +190,13 @@ class Decisions:
             decision,
         )
 
-    async def find_violation(self, contract: Contract, policy: Policy) -> str | None:
+    async def find_violation(
+        self, contract: Contract, policy: Policy, *, is_officer_size: bool = True
+    ) -> str | None:
         """Return why a `min_group_size` of this member cannot be enforced on `contract`."""
+        member = self._resources.member
         request = create_form_request(
-            contract, self._resources.member, policy, has_min_group_size=True
+            contract, member, policy, has_min_group_size=True, is_officer_size=is_officer_size
         )
         assert request is not None
         return await self._resources.engine.find_aggregation_violation(request)
@@ -221,15 +224,22 @@ class Decisions:
         """Like `evaluate_contract`, with the planner's proof of form if a limit needs one."""
         member = self._resources.member
         evaluation = await self._evaluate_with_form(evaluate_contract, contract, policy)
-        is_by_hash = evaluation.action == "approve" and any(
-            isinstance(entry, Template) or "template_hash" in entry.when
-            for entry in policy.entries
-            if entry.name == evaluation.rule
-        )
+        is_by_hash = evaluation.action == "approve" and policy.is_hash_entry(evaluation.rule)
         if is_by_hash and (column := await find_rebound_column(self._resources, contract)):
             message = (
                 f"whether another owner has the column {column} changes the meaning of the SQL "
                 f"that {evaluation.rule!r} of {member} approves, so an officer must review it"
+            )
+            evaluation = replace(evaluation, action="review", rule=None, message=message)
+        elif is_by_hash and (
+            table := await self._contracts.plans.find_widened_table(
+                contract, restrict_guard(contract, member, policy)
+            )
+        ):
+            message = (
+                f"{evaluation.rule!r} of {member} matches, but an officer must review it: a "
+                f"min_group_size or omit_small_groups that {member} does not set makes it release "
+                f"more of {table} than the template hash covers"
             )
             evaluation = replace(evaluation, action="review", rule=None, message=message)
         return await self._apply_condition_warnings(contract, evaluation)

@@ -251,23 +251,21 @@ class Renewals:
         self, contract: Contract, policy: Policy, approval: DecisionRecord, proposal: DecisionRecord
     ) -> DecisionRecord:
         """Return `proposal`, or a refusal if `approval` has a size that cannot be enforced."""
-        if (
-            proposal.is_approved
-            and approval.evaluation_version < SAFE_FORM_VERSION
-            and not approval.conditions.allows_single_values
-            and (violation := await self._decisions.find_violation(contract, policy))
+        size = approval.conditions.min_group_size or 1
+        is_officer_size = size > (proposal.conditions.min_group_size or 1)  # Not set by `policy`
+        checked_version = GROUP_GUARD_VERSION if is_officer_size else SAFE_FORM_VERSION
+        if not proposal.is_approved or size <= 1 or approval.evaluation_version >= checked_version:
+            return proposal
+        if violation := await self._decisions.find_violation(
+            contract, policy, is_officer_size=is_officer_size
         ):
             message = (
                 "it was approved with a min_group_size, and now needs a waiver. The query is not "
                 f"in a safe form, because {violation}"
             )
             return replace(proposal, is_approved=False, message=message)
-        size = approval.conditions.min_group_size or 1
-        if (
-            proposal.is_approved
-            and approval.evaluation_version < GROUP_GUARD_VERSION
-            and size > (proposal.conditions.min_group_size or 1)  # `policy` does not set it
-            and (cause := find_unmeasured_size(contract, self._resources.member, size))
+        if is_officer_size and (
+            cause := find_unmeasured_size(contract, self._resources.member, size)
         ):
             return replace(proposal, is_approved=False, message=cause)
         return proposal

@@ -130,6 +130,7 @@ class Permits:
                 plan_id=plan.plan_id if plan else "",
                 has_column_limits=plan is not None and self._has_limits(policy, contract),
                 has_fragments=plan is not None and self._has_fragments(contract, plan.plan),
+                is_approved_by_hash=policy.policy.is_hash_entry(decision.rule),
                 outcome=outcome,
                 roster=resources.environment.roster,
                 policy_version=policy.version,

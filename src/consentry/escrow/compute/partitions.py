@@ -18,7 +18,7 @@ from consentry.escrow.compute.session import Batches, Session
 from consentry.escrow.store.result_format import ResultSink
 from consentry.ir.graph import CheckResult
 from consentry.ir.plan import Column
-from consentry.model.sql import deduplicate_names, quote_identifier
+from consentry.model.sql import deduplicate_names, quote_identifier, quote_literal
 from consentry.wire.storage import ResultPartition
 from consentry.workers.messages import ObjectFile, ObjectSummary
 
@@ -82,6 +82,12 @@ def _write_partitions(
             check_postconditions(session, check, 0)
         written_count += write_rows(filter_sql, sink)
         partitions[member] = ResultPartition(offset, sink.byte_count - offset)
+    if written_count != row_count and partitioning.omitted_members:
+        names_sql = ", ".join(f"encode({quote_literal(n)})" for n in partitioning.omitted_members)
+        (omitted_count,) = session.fetch_row(
+            f"SELECT count(*) FROM {WHOLE_RESULT} WHERE {key_sql} IN ({names_sql})"
+        )
+        row_count -= omitted_count
     if written_count != row_count:
         raise create_refusal(
             f"the column {partitioning.column_name!r} of a row is NULL or names no recipient's "

@@ -51,8 +51,10 @@ def list_filtered_scans(roots: Sequence[Relation]) -> list[Scan]:
 
 def _preserves_rows(relation: Relation, input_index: int) -> bool:
     match relation:
-        case Project() | Sort() | Saved() | Window():
+        case Project() | Sort() | Saved():
             return True
+        case Window():
+            return relation.is_row_id or not any(map(_has_filter_clause, relation.expressions))
         case Aggregate():
             return not any(map(_has_filter_clause, relation.aggregates))
         case SetOperation():
@@ -65,4 +67,6 @@ def _preserves_rows(relation: Relation, input_index: int) -> bool:
 
 
 def _has_filter_clause(call: Expression) -> bool:
-    return call.kind != "aggregate" or bool(call.children[CallClause.FILTER].children)
+    return call.kind not in ("aggregate", "window") or bool(
+        call.children[CallClause.FILTER].children
+    )
