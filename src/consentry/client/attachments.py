@@ -15,7 +15,7 @@ from consentry.client.session import Session
 from consentry.client.worker_threads import run_in_thread
 from consentry.contracts.table_rules import PARQUET_MEDIA_TYPE
 from consentry.model.errors import InvalidRequestError
-from consentry.wire.attachments import FRAME_BYTES_MAX, FRAME_ROW_COUNT_MAX, FrameInfo
+from consentry.wire.attachments import FRAME_BYTES_MAX, FRAME_LIMIT_MESSAGE, FrameInfo
 
 
 async def upload_frame(
@@ -55,17 +55,12 @@ def _encode_frame(source: object) -> bytes:
 
     files: list[bytes] = []
     mapping = ColumnMapping({}, (), {})
-    with closing(iter_parts(source, mapping, CsvOptions(), None, lambda _: None)) as parts:
+    parts = iter_parts(source, mapping, CsvOptions(), None, lambda _: None, is_frame=True)
+    with closing(parts):
         for part in parts:
             files.append(part.data)
-            if (
-                part.source_row_count > FRAME_ROW_COUNT_MAX
-                or sum(map(len, files)) > FRAME_BYTES_MAX
-            ):
-                raise InvalidRequestError(
-                    f"a frame has at most {FRAME_ROW_COUNT_MAX:,} rows and {FRAME_BYTES_MAX >> 20} "
-                    f"MiB, and this one has {part.source_row_count:,} rows; load it as a table"
-                )
+            if sum(map(len, files)) > FRAME_BYTES_MAX:
+                raise InvalidRequestError(FRAME_LIMIT_MESSAGE)
     if len(files) == 1:
         return files[0]
     with TemporaryDirectory(prefix="consentry-frame-") as directory, duckdb.connect() as connection:

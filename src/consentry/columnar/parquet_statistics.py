@@ -13,7 +13,7 @@ import pyarrow
 import pyarrow.compute
 import pyarrow.parquet
 
-from consentry.model.part_files import PART_MARK, UNMARKED_PART_WRITER
+from consentry.model.part_files import PART_MARK, PART_MARK_VALUE, UNMARKED_PART_WRITER
 
 _STATISTICS_SQL = """
     SELECT column_id, list(coalesce(stats_min_value, stats_min) ORDER BY row_group_id),
@@ -29,7 +29,9 @@ def has_trusted_statistics(metadata: pyarrow.parquet.FileMetaData) -> bool:
 
 
 def _is_marked(metadata: pyarrow.parquet.FileMetaData) -> bool:
-    return PART_MARK.encode() in (metadata.metadata or {})
+    """A program that rewrites a part may keep its metadata, but states its own name."""
+    has_mark = (metadata.metadata or {}).get(PART_MARK.encode()) == PART_MARK_VALUE.encode()
+    return has_mark and (metadata.created_by or "").startswith("DuckDB version ")
 
 
 def find_wrong_statistics(

@@ -9,7 +9,7 @@ from msgspec import Meta, Struct
 
 from consentry.ir.columns import OWNER_COLUMN_NAME, Column
 from consentry.model.errors import ConflictError, InvalidRequestError
-from consentry.model.part_files import PART_MARK
+from consentry.model.part_files import PART_MARK, PART_MARK_VALUE
 from consentry.wire.api import Name
 from consentry.wire.storage import TableInfo
 from consentry.wire.views import Holding
@@ -23,7 +23,7 @@ PART_BYTES_TARGET = 64 << 20
 # Options of DuckDB's COPY; journal/tables.md compares the codecs.
 PART_FORMAT_SQL = (
     "FORMAT parquet, PARQUET_VERSION v2, COMPRESSION lz4_raw, DATA_PAGE_SIZE_LIMIT 32768, "
-    f"KV_METADATA {{{PART_MARK}: 'part'}}"
+    f"KV_METADATA {{{PART_MARK}: '{PART_MARK_VALUE}'}}"
 )
 ROW_GROUP_SIZE = PART_ROWS_TARGET // 8
 PART_BYTES_MAX = 256 << 20

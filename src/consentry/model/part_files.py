@@ -9,7 +9,8 @@ from consentry.model.errors import InvalidRequestError, UnavailableError
 
 BLOCK_BYTES = 256 << 10
 BLOCK_CHECKSUM_BYTES = 16
-PART_MARK = "consentry"  # A key in the metadata of each Parquet file that Consentry writes
+# A key and its value in the metadata of each Parquet file that Consentry writes
+PART_MARK, PART_MARK_VALUE = "consentry", "part"
 # Up to release 0.6.0 its files had no mark, and this writer. Nodes verify such an upload.
 UNMARKED_PART_WRITER = "DuckDB version v2.0.1 "
 INDEX_DIRECTORY_SUFFIX = ".indexes"  # After a part's path. The directory has a file per column

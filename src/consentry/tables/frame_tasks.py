@@ -9,6 +9,7 @@ from tempfile import TemporaryDirectory
 
 import duckdb
 import pyarrow
+import pyarrow.parquet
 from blake3 import blake3
 
 from consentry.ir.columns import OWNER_COLUMN_NAME, Column
@@ -16,15 +17,14 @@ from consentry.model.errors import InvalidRequestError
 from consentry.model.sql import deduplicate_names, quote_literal
 from consentry.streams.codec.segments import clear_null_slots
 from consentry.tables.parquet_tasks import describe_part
-from consentry.wire.attachments import FRAME_BYTES_MAX, FRAME_ROW_COUNT_MAX, FRAME_SALT_BYTES
+from consentry.wire.attachments import (
+    FRAME_BYTES_MAX,
+    FRAME_LIMIT_MESSAGE,
+    FRAME_ROW_COUNT_MAX,
+    FRAME_SALT_BYTES,
+)
 from consentry.wire.storage import PartDescription
 from consentry.workers import database
-
-_LIMIT_MESSAGE = (
-    f"a frame has at most {FRAME_ROW_COUNT_MAX:,} rows and {FRAME_BYTES_MAX >> 20} MiB of values; "
-    "load more as a table"
-)
-_OPTIONS_HINT = "A frame has no load options: correct the file, or attach it as Parquet"
 
 
 def convert_frame(path: str, temporary_directory: str) -> tuple[PartDescription, str]:
@@ -34,6 +34,8 @@ def convert_frame(path: str, temporary_directory: str) -> tuple[PartDescription,
     with TemporaryDirectory(dir=temporary_directory) as directory, database.open_cursor() as cursor:
         try:
             if is_parquet:
+                if pyarrow.parquet.read_metadata(path).num_rows > FRAME_ROW_COUNT_MAX:
+                    raise InvalidRequestError(FRAME_LIMIT_MESSAGE)
                 describe_part(path)  # Validates it
             paths = map(quote_literal, [path] if is_parquet else _convert_csv_file(path, directory))
             sql = f"FROM read_parquet([{', '.join(paths)}], hive_partitioning = false)"
@@ -76,19 +78,13 @@ def _convert_csv_file(path: str, directory: str) -> list[str]:
 
     logging.getLogger("consentry.client").setLevel(logging.ERROR)  # Its warnings quote the file.
     mapping, paths = ColumnMapping({}, (), {}), list[str]()
-    parts = iter_parts(Path(path), mapping, CsvOptions(), None, lambda _: None, directory)
-    try:
-        with closing(parts):
-            for part in parts:
-                if part.source_row_count > FRAME_ROW_COUNT_MAX:
-                    break
-                paths.append(f"{directory}/{len(paths)}.parquet")
-                Path(paths[-1]).write_bytes(part.data)
-            else:
-                return paths
-    except InvalidRequestError as error:
-        raise InvalidRequestError(f"cannot read the frame: {error}. {_OPTIONS_HINT}") from None
-    raise InvalidRequestError(_LIMIT_MESSAGE)
+    options = CsvOptions()
+    parts = iter_parts(Path(path), mapping, options, None, lambda _: None, directory, is_frame=True)
+    with closing(parts):
+        for part in parts:
+            paths.append(f"{directory}/{len(paths)}.parquet")
+            Path(paths[-1]).write_bytes(part.data)
+    return paths
 
 
 def _encode_frame(
@@ -101,5 +97,5 @@ def _encode_frame(
             writer.write_batch(clear_null_slots(batch))
             row_count += batch.num_rows
             if row_count > FRAME_ROW_COUNT_MAX or sink.tell() > FRAME_BYTES_MAX:
-                raise InvalidRequestError(_LIMIT_MESSAGE)
+                raise InvalidRequestError(FRAME_LIMIT_MESSAGE)
     return row_count, memoryview(sink.getvalue()).cast("B")

@@ -8,6 +8,10 @@ from consentry.wire.storage import Blob
 
 FRAME_ROW_COUNT_MAX = 1_000_000
 FRAME_BYTES_MAX = 256 << 20  # Of an upload, and of its rows as Arrow
+FRAME_LIMIT_MESSAGE = (
+    f"a frame has at most {FRAME_ROW_COUNT_MAX:,} rows and {FRAME_BYTES_MAX >> 20} MiB of values; "
+    "load more as a table"
+)
 FRAME_SALT_BYTES = 64  # Random. They precede the Arrow IPC stream in a frame's file
 
 

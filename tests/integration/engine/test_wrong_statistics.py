@@ -4,6 +4,7 @@ import struct
 
 import duckdb
 import polars
+import pyarrow.parquet
 import pytest
 
 from consentry.client.loading.options import ColumnMapping, CsvOptions
@@ -95,3 +96,10 @@ def test_loaded_file_gets_statistics_that_scans_use(tmp_path, write_file):
     (part,) = iter_parts(source, ColumnMapping({}, (), {}), CsvOptions(), None, lambda _: None)
     (tmp_path / "part").write_bytes(part.data)
     assert read_footer(*create_part_files(tmp_path / "part")).has_trusted_statistics
+
+
+@pytest.mark.parametrize("value", ["part", "nightly export"])
+def test_mark_in_a_file_of_another_writer_is_not_trusted(tmp_path, value):
+    table = pyarrow.table({"n": [1]}, metadata={"consentry": value})
+    pyarrow.parquet.write_table(table, tmp_path / "part")
+    assert not read_footer(*create_part_files(tmp_path / "part")).has_trusted_statistics

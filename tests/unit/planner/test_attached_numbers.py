@@ -42,6 +42,16 @@ def create_request(sql):
                 "p.account[5:] = abs(s.account)",
                 "CAST(p.account[5:] AS VARCHAR) = s.account",
                 "p.account = s.score",
+                "p.account::VARCHAR = s.account",
+                "CAST(p.account AS TEXT) = s.account",
+                "s.account = TRY_CAST(p.account AS VARCHAR(20))",
+                "cast(p.account as string)::char = s.account",
+                "(p.account::VARCHAR COLLATE nocase) = s.account",
+                "p.account::BIGINT::VARCHAR = s.account AND p.code::VARCHAR IN (s.account, 1)",
+                "p.account = s.score::VARCHAR",
+                "trim(p.account) = trim(CAST(s.score AS TEXT))",
+                f"p.account IN (SELECT score::VARCHAR FROM {S})",
+                f"p.account NOT IN (SELECT score::VARCHAR FROM {S})",
                 "s.account IN (p.account, p.code)",
                 "p.account IN (s.account, 0)",
                 "len(list_filter([p.account], lambda x: x = s.account)) > 0",
@@ -80,6 +90,11 @@ def test_conversion_of_text_is_refused_in_a_draft(sql):
     [
         "p.account = s.account::VARCHAR",
         "p.account::BIGINT = s.account",
+        "p.account::VARCHAR::BIGINT = s.account",
+        "p.account = s.score::BIGINT::VARCHAR",
+        "p.account = format('{:.1f}', s.score)",
+        "s.score::VARCHAR LIKE '%.00' AND p.account = s.name",
+        "(p.account || s.score::VARCHAR) IS NOT NULL",
         "TRY_CAST(p.account AS BIGINT) = s.account",
         "TRY_CAST(trim(p.account) AS INTEGER) = s.account",
         "p.id = s.account AND p.code = 5411",
@@ -94,3 +109,9 @@ def test_conversion_of_text_is_refused_in_a_draft(sql):
 )
 def test_other_comparisons_are_accepted(condition):
     find_draft_checks(create_request(f"SELECT p.id FROM {P}, {S} WHERE {condition}"))
+
+
+@pytest.mark.parametrize("number", ["s.score", "s.score::VARCHAR"])
+def test_remedy_for_a_decimal_keeps_the_spelling(number):
+    with pytest.raises(InvalidContractError, match="write its header as score::VARCHAR"):
+        find_draft_checks(create_request(f"SELECT p.id FROM {P} JOIN {S} ON p.account = {number}"))

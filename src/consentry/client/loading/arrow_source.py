@@ -53,6 +53,7 @@ def read_parquet(workspace: Workspace, path: Path) -> tuple[pyarrow.Table, dict[
     descriptions = find_inexact_columns(path)
     # The key of a nested column may be the path of one of its leaves.
     inexact_names = {n for n in names for key in descriptions if f"{key}.".startswith(f"{n}.")}
+    inexact_names |= _find_bool8_columns(path)
     table = pyarrow.table({})
     problems: dict[str, str] = {}
     if exact_indexes := [index for index, name in enumerate(names) if name not in inexact_names]:
@@ -72,6 +73,12 @@ def read_parquet(workspace: Workspace, path: Path) -> tuple[pyarrow.Table, dict[
     for name, values in _read_range_indexes(path).items():
         table = table.append_column(name, pyarrow.arange(values.start, values.stop, values.step))
     return table, {names.index(name): problem for name, problem in problems.items()}
+
+
+def _find_bool8_columns(path: Path) -> set[str]:
+    """Parquet stores `arrow.bool8` as integers, and only Arrow reads the type from the metadata."""
+    schema = pyarrow.parquet.read_schema(path)
+    return {field.name for field in schema if "extension<arrow.bool8>" in str(field.type)}
 
 
 def _read_inexact_columns(
@@ -109,7 +116,7 @@ def _read_inexact_columns(
 
 def open_parquet(workspace: Workspace, path: Path) -> Source:
     """Like `read_parquet`, but without a temporary copy if DuckDB reads every column."""
-    if find_inexact_columns(path) or _read_range_indexes(path):
+    if find_inexact_columns(path) or _find_bool8_columns(path) or _read_range_indexes(path):
         table, problems = read_parquet(workspace, path)
         source = open_table(workspace, table, keeps_extensions=True)
         return replace(source, problems={**source.problems, **problems})

@@ -31,10 +31,12 @@ def remove_footer(
     describe_offset: Callable[[int], str],
     *,
     has_one_column: bool,
+    is_frame: bool,
 ) -> list[str]:
     """Truncate the normalized rows in `copy`. Return the last row's cells if it may be a total.
 
     `line_count` is `skip_footer_lines`, and `sample_rows` are the first rows of the file.
+    An upload shows no warning, so with `is_frame` no line is skipped that has a row's fields.
     """
     with copy.path.open("rb") as file:
         start = file.seek(max(0, copy.path.stat().st_size - _TAIL_BYTES))
@@ -98,7 +100,13 @@ def remove_footer(
             )
         if is_prose or (is_separated and not cells[1:]):
             for skipped_index in indexes[position:]:
-                _logger.warning("skipped the footer line %.80r", get_cells(skipped_index)[0])
+                text, *other_cells = get_cells(skipped_index)
+                if is_frame and other_cells:
+                    raise InvalidRequestError(
+                        f"{describe_offset(get_offset(skipped_index))}: {text[:80]!r} may be a row "
+                        "or a footer. Delete the line, or move it among the rows"
+                    )
+                _logger.warning("skipped the footer line %.80r", text)
             del indexes[position:]
             break
         if not cells[1:]:

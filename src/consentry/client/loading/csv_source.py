@@ -36,6 +36,7 @@ from consentry.client.loading.csv_totals import (
     check_total_row,
     format_total_word_test,
 )
+from consentry.client.loading.frame_rules import check_frame_row_count, find_declared_names
 from consentry.client.loading.options import CsvOptions, LoadProgress
 from consentry.client.loading.source import (
     SOURCE_VIEW,
@@ -51,6 +52,7 @@ from consentry.model.errors import InvalidRequestError
 from consentry.model.sql import quote_literal
 
 _HEAD_LINE_COUNT = 100
+_FOOTER_LINE_COUNT_MAX = 1000  # Of a frame at its row limit
 _COPY_CHARACTER_COUNT = 4 << 20
 CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 _UNDECODED_PATTERN = re.compile("[\udc80-\udcff]")
@@ -84,17 +86,24 @@ def open_csv(
             )
         delimiter = options.delimiter or detect_delimiter(head, options)
         header = Record(skipped_count, skipped_count, list(options.column_names))
+        if workspace.is_frame:
+            records = parse_records(head, delimiter)
+            known_names = find_declared_names(cell for item in records for cell in item.cells)
         if not header.cells:
             header = find_header(head, delimiter, options, known_names)
         if len(header.cells) > COLUMN_COUNT_MAX:
             raise InvalidRequestError(f"the header has more than {COLUMN_COUNT_MAX} columns")
         del head[: header.last_line_number - skipped_count]
         chunks = iter(lambda: file.read(_COPY_CHARACTER_COUNT) + file.readline(LINE_BYTES_MAX), "")
+        row_count = 0
         for text in normalize_lines(itertools.chain(["".join(head)], chunks), delimiter):
+            if workspace.is_frame:
+                row_count += _count_rows(text, delimiter, len(header.cells))
+                check_frame_row_count(row_count - _FOOTER_LINE_COUNT_MAX)
             rows_file.write(text.encode(errors="surrogateescape"))
             workspace.report_progress(LoadProgress("reading", rows_file.tell()))
 
-    rows = _RowFile(rows_file, delimiter, header, options)
+    rows = _RowFile(rows_file, delimiter, header, options, workspace.is_frame)
     names, header_cells = rows.create_view(
         workspace.connection, [r.cells for r in parse_records(head, delimiter)]
     )
@@ -107,11 +116,25 @@ def open_csv(
     )
 
 
+def _count_rows(text: str, delimiter: str, field_count: int) -> int:
+    """Return the number of non-empty records in `text`, or 0 if it is malformed."""
+    reader = create_reader(io.StringIO(text, newline=""), delimiter, is_strict=False)
+    try:
+        return sum(map(bool if field_count == 1 else any, reader))
+    except csv.Error:  # `_check_records` reports it, with its line.
+        return 0
+
+
 class _RowFile:
     """The rows below the header. Python validates and counts them, and DuckDB reads them."""
 
     def __init__(
-        self, copy: TemporaryCopy, delimiter: str, header: Record, options: CsvOptions
+        self,
+        copy: TemporaryCopy,
+        delimiter: str,
+        header: Record,
+        options: CsvOptions,
+        is_frame: bool,
     ) -> None:
         self._copy = copy
         self._path = copy.path
@@ -119,6 +142,7 @@ class _RowFile:
         self._header_cells = header.cells
         self._line_offset = header.last_line_number
         self._options = options
+        self._is_frame = is_frame
         # There, `""` is how writers tell a row of one NULL from an empty line.
         self._has_one_column = len(header.cells) == 1
 
@@ -139,8 +163,11 @@ class _RowFile:
             sample_rows,
             self._describe_offset,
             has_one_column=len(names) == 1,
+            is_frame=self._is_frame,
         )
         row_count, field_count, has_line_breaks = self._check_records()
+        if self._is_frame:
+            check_frame_row_count(row_count)
         names, self._header_cells = names[:field_count], self._header_cells[:field_count]
         fields = [f"f{index}" for index in range(len(names))]
         # A thread that starts within a quoted field can take its lines for rows.

@@ -46,17 +46,27 @@ def list_files(file_system: AbstractFileSystem, root: str, location: str) -> dic
             f"{location} has over {_FILE_COUNT_MAX:,} files. Load them in parts"
         )
     first_names: dict[str, str] = {}
-    for name, version in versions.items():
+    for name, version in list(versions.items()):
         if name.lower().endswith(_BACKUP_SUFFIXES):
             raise InvalidRequestError(f"{name} is a backup or unfinished. Omit it with a glob")
         if not version:
             raise InvalidRequestError(f"{name} is a broken link or no regular file")
         real_name = name if isinstance(file_system, ArrowFSWrapper) else os.path.realpath(name)
-        if (first := first_names.setdefault(real_name, name)) != name:
+        if (first := first_names.setdefault(real_name, name)) == name:
+            continue
+        if file_system.exists(root) or not _is_directory_alias(first, name):
             raise InvalidRequestError(
                 f"{first} and {name} are the same file. Select one with a glob"
             )
+        del versions[name]
     return versions
+
+
+def _is_directory_alias(first: str, second: str) -> bool:
+    """Return whether two names of a file differ only by a link such as `latest -> 2026`."""
+    paths = Path(first), Path(second)
+    partitions = {tuple(part for part in path.parts if "=" in part) for path in paths}
+    return len({path.parent.resolve() / path.name for path in paths}) == len(partitions) == 1
 
 
 def check_files_unchanged(
@@ -72,6 +82,11 @@ def check_files_unchanged(
 def _list_versions(file_system: AbstractFileSystem, root: str) -> dict[str, FileVersion]:
     parts, depth = root.split("/"), get_depth(file_system, root)
     directory = "/".join(parts[:depth]) or "/"
+    for pattern in parts[depth:]:
+        if "**" in pattern and pattern != "**":
+            raise InvalidRequestError(
+                f"invalid glob component {pattern!r}: write ** as a whole component, as in **/*.csv"
+            )
     entries = _iter_matches(file_system, directory, parts[depth:])
     return {entry.path: entry.version for entry in sorted(entries)}
 
@@ -98,8 +113,13 @@ def _iter_matches(
 
 
 def _is_broken_link(entry: _Entry) -> bool:
-    """Its target may be a directory of matching files, on a volume that is not mounted."""
-    return not entry.version and not os.path.exists(entry.path)
+    """Its target may be a directory of matching files, on a volume that is not mounted.
+
+    A name with a file's extension, such as `notes.txt`, is not taken for a directory.
+    """
+    path = PurePosixPath(entry.path)
+    has_extension = path.suffix[1:2].isalpha() and "=" not in path.name
+    return not entry.version and not has_extension and not os.path.exists(entry.path)
 
 
 def _is_match(parts: Sequence[str], patterns: Sequence[str]) -> bool:

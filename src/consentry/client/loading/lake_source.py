@@ -11,6 +11,7 @@ from importlib import import_module
 from pathlib import Path
 from types import ModuleType
 from typing import Any, BinaryIO
+from urllib.parse import unquote
 
 import pyarrow
 from fsspec import AbstractFileSystem
@@ -121,10 +122,15 @@ def _open_delta_table(workspace: Workspace, table: Any) -> Source:
     connect_once = cache(connect_bucket)
 
     def open_object(uri: str) -> Any:
-        name = uri.partition("://")[2]
+        name = unquote(uri.partition("://")[2])
         return connect_once(name.partition("/")[0]).open_input_file(name)
 
-    for uri in table.file_uris():
+    uris = table.file_uris()
+    if not table.table_uri.startswith("file:"):
+        # There, `file_uris` spells the keys `a b` and `a%20b` alike. The log encodes each once.
+        paths = table.get_add_actions().column("path").to_pylist()
+        uris = [path if "://" in path else table.table_uri + path for path in paths]
+    for uri in uris:
         with _open_local_file(workspace, uri, open_object) as path:
             check_delta_file(path, rows.schema)
     problems = {

@@ -13,7 +13,13 @@ from duckdb import DuckDBPyConnection
 
 from consentry.client.loading.options import CsvOptions
 from consentry.client.loading.pieces import Piece, TextKind
-from consentry.client.loading.text_forms import NUMBER_FORMS, Form, classify_text
+from consentry.client.loading.text_forms import (
+    NUMBER_FORMS,
+    Form,
+    classify_text,
+    normalize_number,
+    parse_date,
+)
 from consentry.model.errors import InvalidRequestError
 from consentry.model.sql import quote_literal
 
@@ -22,6 +28,10 @@ _PLAIN_PATTERN = re.compile(r"\d+|-[1-9]\d*|\d{4}-\d\d-\d\d|[A-Za-z]\w*", re.ASC
 _NUMBER_PATTERN = re.compile(r"-?(0|[1-9]\d*)(\.\d+)?", re.ASCII)
 _DATE_PATTERN = re.compile(r"\d{4}-\d\d-\d\d")
 _PLAIN_TYPES = (pyarrow.large_string(), pyarrow.date32())
+# The formats of a directory's date, with the period that each denotes
+_PERIOD_FORMATS = {"%Y%m": "MONTH", "%Y-%m": "MONTH", "%Y%m%d%H": "HOUR"}
+_MONTH_FIRST = frozenset({Form.MONTH_FIRST})
+_OFFSET_PATTERN = r":\d\d(\.\d+)? ?(Z|[-+]\d+(:\d\d)?)$"
 _CONVERTED_FORMS = NUMBER_FORMS | {Form.PLUS_INTEGER, Form.POINT_GROUPS}
 
 
@@ -108,9 +118,16 @@ def _compare_column(
     if _DATE_PATTERN.fullmatch(value or ""):  # The day of a time
         tests.append(f"left({text}, 11) IN ({literal} || ' ', {literal} || 'T')")
     connection.register("partition_column", pyarrow.table({"v": column}))
-    rows = connection.execute(
-        f"SELECT v::VARCHAR FROM partition_column WHERE ({' OR '.join(tests)}) IS NOT TRUE LIMIT 1"
-    ).fetchall()
+    sql = f"SELECT v::VARCHAR FROM partition_column WHERE ({' OR '.join(tests)}) IS NOT TRUE"
+    rows = connection.execute(f"{sql} LIMIT 1").fetchall()
+    if rows and value is not None:  # Parsing other spellings takes longer.
+        is_zoned = pyarrow.types.is_timestamp(column.type) and column.type.tz is not None
+        is_cell = piece.text_kinds.get(name) == "cell"
+        test = _format_equivalence_test(name, value, options, is_zoned=is_zoned, is_cell=is_cell)
+        rows = connection.execute(
+            f"SELECT text FROM (SELECT DISTINCT * FROM ({sql})) AS cells(text), "
+            f"(SELECT {literal}) AS directory(stated) WHERE ({test}) IS NOT TRUE LIMIT 1"
+        ).fetchall()
     connection.unregister("partition_column")
     if not rows:
         return piece
@@ -120,3 +137,46 @@ def _compare_column(
         "directories to load both"
     )
     return replace(piece, problems={**piece.problems, name: problem})
+
+
+def _format_equivalence_test(
+    name: str, value: str, options: CsvOptions, *, is_zoned: bool, is_cell: bool
+) -> str:
+    """Return SQL for whether `text` may be the value, or lie in the period, that `stated` spells.
+
+    `stated` is the column of the directory's `value`. The file's own value is loaded either way.
+    """
+    text = "trim(text, ' ')"
+    if value.lower() in ("true", "false"):
+        return f"TRY_CAST({text} AS BOOLEAN) = stated::BOOLEAN"
+    tests = []
+    for separator in ".," if is_cell and _NUMBER_PATTERN.fullmatch(value) else "":
+        number = f"TRY_CAST({normalize_number(text, separator)} AS DECIMAL(38,18))"
+        if options.decimal_separator in (None, separator):
+            tests.append(f"{number} = TRY_CAST(stated AS DECIMAL(38,18))")
+    unit = "MICROSECOND" if ":" in value else "DAY"
+    periods = [(start, unit) for start in _list_time_readings("stated", options)]
+    for date_format, unit in _PERIOD_FORMATS.items():
+        start = f"try_strptime(stated, '{date_format}')"
+        periods.append((f"if(strftime({start}, '{date_format}') = stated, {start}, NULL)", unit))
+    # An instant is stored in UTC, and its directory may be named in any zone.
+    is_instant = f"{is_zoned} OR regexp_matches({text}, '{_OFFSET_PATTERN}')"
+    offsets = f"if({is_instant}, range(-12 * 60, 14 * 60 + 1, 15), [0])"
+    matches = [f"t >= {start} AND t < {start} + INTERVAL 1 {unit}" for start, unit in periods]
+    if name.lower() in ("year", "month", "day", "hour"):  # As in `year=2026/month=01/day=13`
+        matches.append(f"{name.lower()}(t) = TRY_CAST(stated AS INTEGER)")
+    times = f"list_distinct([{', '.join(_list_time_readings(text, options))}])"
+    local_times = f"[[time + to_minutes(minutes) FOR minutes IN {offsets}] FOR time IN {times}]"
+    tests.append(f"list_bool_or([{' OR '.join(matches)} FOR t IN flatten({local_times})])")
+    return " OR ".join(tests)
+
+
+def _list_time_readings(text: str, options: CsvOptions) -> list[str]:
+    """Return SQL for each TIMESTAMP that `text` may spell. Day and month can have either order."""
+    forms = frozenset({Form.DATE_FORMAT, Form.MONTH_NAME, Form.YEAR_FIRST_TWELVE_HOUR})
+    return [
+        f"TRY_CAST({text} AS TIMESTAMPTZ)::TIMESTAMP",
+        f"if(length({text}) = 8, try_strptime({text}, '%Y%m%d'), NULL)",
+        parse_date(text, forms | {Form.DAY_FIRST}, options, "TIMESTAMP"),
+        parse_date(f"if('.' IN {text}[:3], NULL, {text})", _MONTH_FIRST, options, "TIMESTAMP"),
+    ]

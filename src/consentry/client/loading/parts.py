@@ -25,6 +25,11 @@ from consentry.client.loading.csv_source import open_csv
 from consentry.client.loading.date_columns import restrict_date_format
 from consentry.client.loading.derivation import derive_columns
 from consentry.client.loading.file_sets import is_file_set, open_file_set
+from consentry.client.loading.frame_rules import (
+    FRAME_OPTIONS_HINT,
+    check_frame_row_count,
+    declare_text_columns,
+)
 from consentry.client.loading.frame_source import open_frame
 from consentry.client.loading.ignored_options import check_layout_options
 from consentry.client.loading.options import (
@@ -41,6 +46,7 @@ from consentry.columnar.part_options import choose_part_options
 from consentry.contracts.table_rules import PART_BYTES_TARGET, PART_ROWS_TARGET
 from consentry.model.errors import InvalidRequestError
 from consentry.model.sql import quote_identifier, quote_literal
+from consentry.wire.attachments import FRAME_LIMIT_MESSAGE
 from consentry.wire.storage import TableInfo
 
 _BATCH_ROW_COUNT = 8192
@@ -66,6 +72,8 @@ def iter_parts(
     table: TableInfo | None,
     report_progress: ProgressCallback,
     temporary_directory: str | None = None,
+    *,
+    is_frame: bool = False,
 ) -> Generator[EncodedPart]:
     """Yield at least one part. `table` is the existing table if the load appends to one."""
     if isinstance(data, str | os.PathLike):
@@ -73,9 +81,17 @@ def iter_parts(
         data = location if is_file_set(location) else Path(location)
     # A Parquet file is read until the last part. Other sources are copied first.
     with check_unchanged(data) if isinstance(data, Path) and is_parquet(data) else nullcontext():
-        yield from _encode_parts(
-            data, mapping, csv_options, table, report_progress, temporary_directory
-        )
+        try:
+            yield from _encode_parts(
+                data, mapping, csv_options, table, report_progress, temporary_directory, is_frame
+            )
+        except InvalidRequestError as error:
+            is_csv_frame = is_frame and isinstance(data, Path) and not is_parquet(data)
+            if not is_csv_frame or str(error) == FRAME_LIMIT_MESSAGE:
+                raise
+            raise InvalidRequestError(
+                f"cannot read the frame: {error}. {FRAME_OPTIONS_HINT}"
+            ) from None
 
 
 def _encode_parts(
@@ -85,6 +101,7 @@ def _encode_parts(
     table: TableInfo | None,
     report_progress: ProgressCallback,
     temporary_directory: str | None,
+    is_frame: bool,
 ) -> Iterator[EncodedPart]:
     try:
         with (
@@ -93,8 +110,11 @@ def _encode_parts(
             ) as directory,
             _connect(directory) as connection,
         ):
-            workspace = Workspace(connection, Path(directory), report_progress)
+            workspace = Workspace(connection, Path(directory), report_progress, is_frame=is_frame)
             source = _open_source(workspace, data, csv_options, _list_known_names(mapping, table))
+            if is_frame:
+                source, schema = declare_text_columns(source)
+                mapping = replace(mapping, schema=schema)
             report_progress(LoadProgress("checking"))
             table_columns = table.columns if table else ()
             names = ColumnNames(source, mapping.rename)
@@ -108,6 +128,9 @@ def _encode_parts(
             try:
                 projection = Projection(connection, source, mapping, table_columns)
                 projection.check_columns(table)
+                if is_frame:
+                    check_frame_row_count(projection.row_count)
+                    projection.widen_formatted_integers()
                 yield from _convert(workspace, projection)
             except (duckdb.Error, pyarrow.ArrowException, OSError):
                 source.check_inputs()

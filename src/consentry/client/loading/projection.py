@@ -127,6 +127,32 @@ class Projection:
             stored = [Column(c.name, types.get(c.name.lower(), c.type)) for c in self.columns]
             unite_columns(table.name, table.columns, stored)
 
+    def widen_formatted_integers(self) -> None:
+        """Give an inferred BIGINT that is spelled as in `7 000` the type of an amount.
+
+        A remaining BIGINT prints as the file spells it. The planner relies on that when it accepts
+        the comparison of a frame's `account::VARCHAR` with text.
+        """
+        integers = [
+            (index, item)
+            for index, output in enumerate(self._outputs)
+            if (item := output.conversion) and item.type == "BIGINT" and not output.is_declared
+        ]
+        if not integers:
+            return
+        aggregates = ", ".join(
+            f"bool_or(TRY_CAST({item.value} AS BIGINT)::VARCHAR IS DISTINCT FROM {item.value}), "
+            f"max(length({item.value}))"
+            for _, item in integers
+        )
+        [row] = self._connection.execute(f"SELECT {aggregates} FROM {self._source.view}").fetchall()
+        for (index, item), is_formatted, length in zip(integers, row[::2], row[1::2], strict=True):
+            if is_formatted:
+                sql_type = f"DECIMAL({18 if length <= 16 else 38},2)"
+                sql = f"({item.sql})::{sql_type}"
+                self._outputs[index].conversion = replace(item, type=sql_type, sql=sql)
+                self.columns[index] = Column(self.columns[index].name, sql_type)
+
     def list_local_time_names(self) -> set[str]:
         """Return the lower-case names of the columns whose every value `time_zone` converts."""
         return {o.name.lower() for o in self._outputs if o.conversion and o.conversion.local_time}

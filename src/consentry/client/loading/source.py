@@ -23,6 +23,7 @@ class Workspace:
     directory: Path  # Private, and removed after the load
     report_progress: ProgressCallback
     copies: list[TemporaryCopy] = field(default_factory=list)  # Verified after the last part
+    is_frame: bool = False  # See `frame_rules`
 
     def create_copy(self, name: str) -> TemporaryCopy:
         self.copies.append(

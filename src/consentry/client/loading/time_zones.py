@@ -46,7 +46,13 @@ def convert_complete_through(local_time: datetime, time_zone: str) -> datetime:
             f"complete_through={local_time.isoformat()} occurs twice or not at all in {time_zone=} "
             "because of daylight saving time. Add its UTC offset, as in 2026-10-25T02:30+02:00"
         )
-    return datetime.fromtimestamp(0, UTC) + timedelta(microseconds=microseconds)
+    try:
+        return datetime.fromtimestamp(0, UTC) + timedelta(microseconds=microseconds)
+    except OverflowError:
+        raise InvalidRequestError(
+            f"complete_through={local_time.isoformat()} in {time_zone=} is outside the years 1 to "
+            "9999 in UTC"
+        ) from None
 
 
 def convert_local_time(timestamp: str, zone: str) -> str:

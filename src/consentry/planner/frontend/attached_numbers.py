@@ -1,10 +1,12 @@
 """Refuses a comparison that converts a text column to match an attachment's numbers.
 
 A list of digit-only accounts is inferred as numbers, so 47110815 would also match '0047110815'.
+Only a frame's integers print as its CSV file spells them, so no other number's text is compared.
 """
 
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
+from itertools import permutations
 from typing import Literal, NamedTuple, NoReturn
 
 from consentry.dialect.bound_expressions import convert_type
@@ -32,13 +34,19 @@ from consentry.planner.frontend.requests import AnalyzedQuery
 
 _IMPLICIT_CAST = "__implicit_text_cast"
 _TEXT_PATTERN = re.compile("VARCHAR|JSON")
+_TEXT_TYPE_PATTERN = re.compile(rb"\b(N?VARCHAR|TEXT|STRING|(BP|N)?CHAR|CHARACTER)\b", re.I)
+_FRACTION_PATTERN = re.compile(r"\b(DECIMAL\(\d+, ?[1-9]|FLOAT\b|DOUBLE\b)")
 _NUMBER_PATTERN = re.compile(r"\b(U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DECIMAL|FLOAT|DOUBLE)\b")
 
 
 class _Origin(NamedTuple):
-    """A column from which a value derives. `converted` is text that the binder cast to a number."""
+    """A column from which a value derives.
 
-    kind: Literal["text", "converted", "attached_number"]
+    `converted` is text that the binder cast to a number, and `printed` is an attached number that
+    was cast to text from a type with a fraction.
+    """
+
+    kind: Literal["text", "converted", "attached_number", "printed"]
     name: str
 
 
@@ -48,31 +56,52 @@ _Origins = frozenset[_Origin]
 def check_attached_numbers(query: AnalyzedQuery) -> None:
     """Raises `InvalidContractError`."""
     bound = query.bound
-    numbers = [
-        f"{ATTACHED_SCHEMA}.{table.table}.{column.name}"
+    numbers = {
+        f"{ATTACHED_SCHEMA}.{table.table}.{column.name}": column.type
         for table in bound.tables
         for column in table.columns
         if table.owner == ATTACHED_SCHEMA and _NUMBER_PATTERN.search(column.type)
-    ]
+    }
     if not numbers:
         return
+    fraction_names = {name for name, item in numbers.items() if _FRACTION_PATTERN.search(item)}
     sql = bound.form.sql.encode()
-    if not (cast_ids := [id(node) for node in bound.plan_nodes if _is_implicit_cast(node, sql)]):
+    cast_ids = [id(node) for node in bound.plan_nodes if _is_implicit_cast(node, sql)]
+    if not cast_ids and not any(map(_is_fraction_cast, bound.plan_nodes)):
         return
     try:
         plan = replace_nodes(bound.plan, dict.fromkeys(cast_ids, _mark_implicit_cast))
         root = convert_plan(plan, bound.tables)
     except UnsupportedError:
-        _refuse_comparison(query.name, "of a column", " or ".join(dict.fromkeys(numbers)))
-    _Tracer(query.name).trace_relations(root)
+        if not cast_ids:
+            return
+        name = " or ".join(numbers)
+        _refuse_comparison(query.name, "of a column", name, not fraction_names)
+    _Tracer(query.name, fraction_names).trace_relations(root)
+
+
+def _is_cast(node: Json) -> bool:
+    return bool(node.get("qname", {}).get("path", [""])[-1] == "__cast")
+
+
+def _is_fraction_cast(node: Json) -> bool:
+    """Return whether `node` casts a number with a fraction to text."""
+    if not _is_cast(node) or not count_texts(node):
+        return False
+    return re.search("'(DECIMAL|FLOAT|DOUBLE)'", str(node["children"][0])) is not None
 
 
 def _is_implicit_cast(node: Json, sql: bytes) -> bool:
-    """A cast that the binder adds has the position of its operand, or none."""
-    if node.get("qname", {}).get("path", [""])[-1] != "__cast":
+    """A cast that the binder adds has the position of its operand, or none.
+
+    The binder drops a written cast from text to text, and its own cast then has that position.
+    """
+    if not _is_cast(node):
         return False
     operand, location = node["children"][0], node["query_location"]
-    is_written = sql.startswith((b"CAST(", b"TRY_CAST("), min(location, len(sql)))
+    text = sql[location : location + node["query_location_length"]]
+    text_type_count = len(_TEXT_TYPE_PATTERN.findall(text.rpartition(b" AS ")[2]))
+    is_written = text.startswith((b"CAST(", b"TRY_CAST(")) and text_type_count <= count_texts(node)
     return (
         operand["expression_class"] not in ("BOUND_CONSTANT", "BOUND_PARAMETER")
         and (not is_written or location == operand["query_location"])
@@ -89,11 +118,29 @@ def _mark_implicit_cast(node: Json) -> Json:
     return node | {"qname": {"path": [_IMPLICIT_CAST]}}
 
 
-def _refuse_comparison(query_name: str, text_name: str, number_name: str) -> NoReturn:
+def _describe_header_remedy(number_name: str) -> str:
+    column_name = number_name.rpartition(".")[2]
+    return f"attach the column as text: in a CSV file, write its header as {column_name}::VARCHAR"
+
+
+def _refuse_comparison(
+    query_name: str, text_name: str, number_name: str, is_integer: bool
+) -> NoReturn:
+    remedy = _describe_header_remedy(number_name)
+    if is_integer:
+        remedy = "cast the attached column with ::VARCHAR"
     raise InvalidContractError(
         f"{query_name}: comparing the text {text_name} with the number {number_name} would convert "
-        "the text, so that '0047' would match 47. To compare text, cast the attached column with "
-        "::VARCHAR. To compare numbers, convert the text with TRY_CAST(... AS BIGINT)"
+        f"the text, so that '0047' would match 47. To compare text, {remedy}. To compare "
+        f"numbers, convert the text with TRY_CAST(... AS {'BIGINT' if is_integer else 'DOUBLE'})"
+    )
+
+
+def _refuse_printed_number(query_name: str, text_name: str, number_name: str) -> NoReturn:
+    raise InvalidContractError(
+        f"{query_name}: the number {number_name} is compared as text with {text_name}, but its "
+        "cast does not restore the source's spelling: '47 110' would become '47110.00'. To keep "
+        f"the spelling, {_describe_header_remedy(number_name)}. To choose one, use format()"
     )
 
 
@@ -102,8 +149,9 @@ def _unite_origins(items: Iterable[_Origins]) -> _Origins:
 
 
 class _Tracer:
-    def __init__(self, query_name: str) -> None:
+    def __init__(self, query_name: str, fraction_names: Collection[str]) -> None:
         self._query_name = query_name
+        self._fraction_names = fraction_names
         self._origins: dict[Relation, list[_Origins]] = {}  # Of each output column
         self._recursions: dict[int, list[_Origins]] = {}  # By CTE index
 
@@ -158,19 +206,35 @@ class _Tracer:
         has_lambda_cast = any(_IMPLICIT_CAST in child.detail for child in expression.children)
         if expression.name == _IMPLICIT_CAST or has_lambda_cast:
             origins |= {_Origin("converted", item.name) for item in origins if item.kind == "text"}
-        texts, numbers = (
+        if expression.kind == "cast" and _FRACTION_PATTERN.search(expression.children[0].type):
+            names = (item.name for item in origins if item.kind == "attached_number")
+            origins |= {_Origin("printed", name) for name in names if name in self._fraction_names}
+        converted, numbers = (
             sorted(item.name for item in origins if item.kind == kind)
             for kind in ("converted", "attached_number")
         )
-        if texts and numbers and (expression.type == "BOOLEAN" or has_lambda_cast):
-            _refuse_comparison(self._query_name, texts[0], numbers[0])
+        if converted and numbers and (expression.type == "BOOLEAN" or has_lambda_cast):
+            is_integer = numbers[0] not in self._fraction_names
+            _refuse_comparison(self._query_name, converted[0], numbers[0], is_integer)
+        if expression.type == "BOOLEAN" and any(item.kind == "printed" for item in origins):
+            self._check_printed_operands(operands)
         if not expression.type:  # A clause, such as the arguments of an aggregate
             return origins
         has_text = _TEXT_PATTERN.search(expression.type)
         has_number = _NUMBER_PATTERN.search(expression.type)
         return frozenset(
-            item for item in origins if (has_text if item.kind == "text" else has_number)
+            item
+            for item in origins
+            if (has_text if item.kind in ("text", "printed") else has_number)
         )
+
+    def _check_printed_operands(self, operands: Sequence[_Origins]) -> None:
+        """Refuse a predicate with a text column in one operand and a printed number in another."""
+        for first, second in permutations(filter(None, operands), 2):
+            texts = sorted(item.name for item in first if item.kind == "text")
+            numbers = sorted(item.name for item in second if item.kind == "printed")
+            if texts and numbers:
+                _refuse_printed_number(self._query_name, texts[0], numbers[0])
 
 
 def _get_scan_origins(scan: Scan, index: int) -> _Origins:
