@@ -169,7 +169,7 @@ class Executions:
                 member,
                 f"{member} does not host jobs of {contract.requester}. List another escrow.",
             )
-        return await self._storage_quota.admit_run(contract, run_id, policy)
+        return await self._storage_quota.admit_run(entry, run_id, policy)
 
     async def _read_earlier_reply(
         self, entry: SignedContract, run_id: str

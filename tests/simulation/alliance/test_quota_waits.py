@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from consentry.consent.scopes import DEFERRED_REVIEW_GROUP
+from consentry.escrow.history import RunHistory
 from consentry.escrow.messages import ExecuteRun
 from consentry.model.errors import RefusalReason
 from consentry.policy.document import parse_policy
@@ -84,14 +85,18 @@ def test_quota_applies_to_a_contract_that_omits_a_revoked_escrow():
     run_simulation(run_scenario())
 
 
-@pytest.mark.parametrize("limit_name", ["max_stored_bytes", "host_for"])
+@pytest.mark.parametrize("limit_name", ["max_stored_bytes", "host_for", "lost_reference"])
 @pytest.mark.parametrize("is_scheduled", [False, True])
 @pytest.mark.parametrize("replicated_members", [(), (ESCROW,)])
-def test_repeated_request_gets_the_stored_result(limit_name, is_scheduled, replicated_members):
+def test_repeated_request_gets_the_stored_result(
+    limit_name, is_scheduled, replicated_members, monkeypatch
+):
     async def run_scenario():
         async with start_workload(0, replicated_members) as workload:
             world = workload.world
             await apply_quota(workload, ESCROW, max_stored_bytes="1")  # A result has 1 byte.
+            if limit_name == "lost_reference":
+                monkeypatch.setattr(RunHistory, "record_result", lambda *_: None)
             world.network.get_extra_delay = lambda source, destination, request, is_reply: (
                 60.0 * world.counts["computations"] * (is_reply and isinstance(request, ExecuteRun))
             )

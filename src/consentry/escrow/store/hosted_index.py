@@ -5,7 +5,7 @@ from bisect import bisect_left, bisect_right, insort
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from consentry.escrow.store.objects import StoredObject
+from consentry.escrow.store.objects import StoredObject, StoredResult
 from consentry.wire.operations import HostedObject
 
 
@@ -33,13 +33,17 @@ class HostedIndex:
         self._byte_counts: defaultdict[str, Counter[str]] = defaultdict(Counter)  # By member, kind
         self._expiry_heap: list[tuple[float, str]] = []  # Of results, also of deleted ones
         self._expired_results: dict[str, HostedObject] = {}  # Those that have left the heap
+        self._runs: dict[str, tuple[str, str]] = {}  # The contract id and run id, by result key
+        self._run_byte_counts: Counter[tuple[str, str]] = Counter()
 
     def add_object(self, stored: StoredObject) -> None:
         if stored.key not in self._objects:
             self._objects[stored.key] = item = describe_object(stored)
             insort(self._by_position, item, key=get_position)
             self._byte_counts[_get_member(item)][item.kind] += item.byte_count
-            if item.kind == "result":
+            if isinstance(stored, StoredResult):
+                self._runs[stored.key] = run = stored.contract_id, stored.run_id
+                self._run_byte_counts[run] += item.byte_count
                 heapq.heappush(self._expiry_heap, (item.expires_at, stored.key))
 
     def remove_object(self, key: str) -> None:
@@ -50,6 +54,13 @@ class HostedIndex:
             ]
             self._byte_counts[_get_member(item)][item.kind] -= item.byte_count
             self._expired_results.pop(key, None)
+            if (run := self._runs.pop(key, None)) is not None:
+                self._run_byte_counts[run] -= item.byte_count
+                if not self._run_byte_counts[run]:
+                    del self._run_byte_counts[run]
+
+    def get_result_bytes(self, contract_id: str, run_id: str) -> int:
+        return self._run_byte_counts[contract_id, run_id]
 
     def has_object(self, key: str) -> bool:
         return key in self._objects

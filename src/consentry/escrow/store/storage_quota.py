@@ -5,6 +5,7 @@ from collections import defaultdict
 from typing import ClassVar
 
 from consentry.consent.approval.policies import Policies
+from consentry.consent.contracts import SignedContract
 from consentry.consent.permits.attempts import MemberUnavailableError
 from consentry.consent.quota_node import call_quota_node
 from consentry.consent.quotas import create_quota_error, find_local_quota, is_scheduled
@@ -40,7 +41,8 @@ class StorageQuota:
         self._resources = resources
         self._policies = policies
         self._store = store
-        # At each run's arrival. The inputs that a run retains must not refuse its own result.
+        # At each run's arrival, less its earlier results. The inputs that a run retains must not
+        # refuse its own result.
         self._retained_bytes: LruCache[str, int] = LruCache(_CACHED_RUN_COUNT)
         # The bytes and the deadline, by requester and ledger key
         self._reservations: defaultdict[str, dict[str, tuple[int, float]]] = defaultdict(dict)
@@ -48,17 +50,20 @@ class StorageQuota:
     def start(self) -> None:
         self._resources.transport.register(ReserveStorage, self._handle_reservation)
 
-    async def admit_run(self, contract: Contract, run_id: str, policy: Policy) -> bool:
+    async def admit_run(self, entry: SignedContract, run_id: str, policy: Policy) -> bool:
         """At the limit, return False for a schedule's window, and refuse any other run."""
-        resources, requester = self._resources, contract.requester
+        resources, contract = self._resources, entry.contract
+        requester = contract.requester
         quota = find_quota(policy.quotas, requester)
         if quota is None or quota.max_stored_bytes is None:
             return True
         for is_current in (False, True):  # The local replica may lack an eviction.
             index = await self._store.get_index(is_current=is_current)
             byte_counts = index.count_bytes(requester, resources.environment.get_time())
-            if byte_counts.total() < quota.get_limit(_NAME):
-                self._retained_bytes.put(run_id, byte_counts["retained_input"])
+            # A node may have stored the run's result, and failed before it recorded the reference.
+            own_bytes = index.get_result_bytes(entry.contract_id, run_id)
+            if byte_counts.total() - own_bytes < quota.get_limit(_NAME):
+                self._retained_bytes.put(run_id, byte_counts["retained_input"] - own_bytes)
                 return True
         if is_scheduled(contract):
             return False
