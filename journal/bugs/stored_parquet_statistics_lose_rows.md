@@ -6,7 +6,7 @@
 - **Cause:** The names `DuckDB` and `parquet-cpp-arrow` stood for correct statistics. Such a file was uploaded unchanged, the node skipped its
   verification, and scans skipped row groups by it. Arrow 10 describes only a dictionary column's first chunk. DuckDB probes a half float's
   Bloom filter with four bytes.
-- **Fix:** The client writes every file again, and each part that Consentry writes has a mark in its metadata. A scan trusts a marked part, and
+- **Fix:** The client writes every file again, and each part that Consentry writes has a mark in its metadata. A scan trusts a [marked part](foreign_file_has_part_mark.md), and
   one from DuckDB 2.0.1, which wrote every part of the earlier releases. The node verifies an upload that has that name and no mark. Every other
   part, also a stored one, is read behind a barrier that no filter passes. The bounds in a part's record, which the node computed, still prune it.
 - **Other options:** Trusting no unmarked part would end row group skipping for all stored data. Verifying stored parts in each worker would decode

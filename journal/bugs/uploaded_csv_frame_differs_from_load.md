@@ -7,6 +7,7 @@
 - **Fix:** That reader is deleted. The node's task worker calls the client's reader, with its temporary files in the engine's spill
   directory. This is the one exception to the layers of imports.
 - **Cost:** Headers are normalized and decimals are numbers, as from the client. An upload has no channel for the warning about a
-  skipped title or footer line. See [one reader per format](../one-reader-per-format.md) for the times.
+  skipped title or footer line, so [one that may be a row is refused](frame_drops_last_row.md).
+  See [one reader per format](../one-reader-per-format.md) for the times.
 - **Test:** `tests/unit/loading/test_source_equivalence.py::test_uploaded_csv_frame_equals_the_clients_frame_and_a_load`
 - **Failed attempts:** None.

@@ -126,13 +126,13 @@ def _describe_header_remedy(number_name: str) -> str:
 def _refuse_comparison(
     query_name: str, text_name: str, number_name: str, is_integer: bool
 ) -> NoReturn:
-    remedy = _describe_header_remedy(number_name)
+    remedy, number_type = _describe_header_remedy(number_name), "DECIMAL(38,18)"
     if is_integer:
-        remedy = "cast the attached column with ::VARCHAR"
+        remedy, number_type = "cast the attached column with ::VARCHAR", "BIGINT"
     raise InvalidContractError(
         f"{query_name}: comparing the text {text_name} with the number {number_name} would convert "
         f"the text, so that '0047' would match 47. To compare text, {remedy}. To compare "
-        f"numbers, convert the text with TRY_CAST(... AS {'BIGINT' if is_integer else 'DOUBLE'})"
+        f"numbers, convert the text with TRY_CAST(... AS {number_type})"
     )
 
 
