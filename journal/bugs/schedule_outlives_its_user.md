@@ -12,8 +12,14 @@
 - **Fix:** A window tests its user before each request to an escrow, and a lost role cancels the unfinished windows. Every valid OIDC token
   without the analyst role is reported, from one place. A session's token can show that a user is an analyst, but its end shows nothing.
 - **Found by reading:** A token that was revoked or expired between its check and the submission's time made its user an OIDC user, whose schedule
-  never stops. A token within a minute of the submission now counts.
+  never stops. A token within 5 s of the submission now counts.
 - **Other option:** Stopping schedules at each token revocation would also stop those of a user whose token is replaced between two windows.
-- **Cost:** One more majority read for each window. Revoking an OIDC user's session no longer stops that user's schedules; `schedule stop` does.
+- **What a model-run test of the first fix found:** A sign-in as an auditor stopped the schedules of a user with a valid analyst token. A margin of a
+  minute took a user who had just moved to OIDC for one with an API token. An admin's revocation of a user's only session stopped nothing. The
+  waiting windows of a schedule that had fired its last one still ran. All four are fixed, and `tests/integration/consent/test_oidc_schedules.py`
+  has three of them.
+- **Left as it is:** A valid token without the claim of groups counts as a lost role, unless it refers to that claim elsewhere (`_claim_names`).
+  Some providers omit the claim for a user without any group, and the node refuses that token's request for the same reason.
+- **Cost:** One more majority read for each window.
 - **Tests:** `tests/unit/node/test_analyst_tokens.py`, `tests/unit/api/test_oidc.py::test_valid_token_without_the_analyst_role_reports_its_user`, and
   `tests/integration/consent/test_standing_contracts.py::test_waiting_window_releases_nothing_after_its_user_has_left`

@@ -1,6 +1,7 @@
 """Decides whether the user of a schedule is still an analyst, without reading all tokens."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 
 from consentry.ledger.interface import Ledger, Record
 from consentry.model.encoding import decode
@@ -13,8 +14,8 @@ from consentry.wire.api import TokenInfo
 # A record has the time of its request's checks, and may be stored later. One that is later than
 # this is indexed once it reaches the local replica.
 _WRITE_DELAY_SECONDS = 60.0
-# A submission is dated after its token was accepted, and by another node than the token.
-_SUBMISSION_MARGIN_SECONDS = 60.0
+# A contract is dated just after its token was accepted, and by another node than the token.
+_SUBMISSION_MARGIN_SECONDS = 5.0
 
 
 class AnalystTokens:
@@ -25,7 +26,6 @@ class AnalystTokens:
         self._ledger = ledger
         self._tokens = tokens
         self._index: dict[str, dict[str, TokenInfo]] = defaultdict(dict)  # By user and token id
-        self._valid_token_ids: dict[str, str] = {}  # By user: the last one that was valid
         self._cursor: tuple[float, str] | None = None
         self._listing = SharedOperation(TaskSet(), self._list_new_tokens)
         ledger.add_listener(f"{TOKEN_TOPIC}/", self._add_token)
@@ -35,29 +35,37 @@ class AnalystTokens:
 
         The latter is an OIDC user, whose role outlasts each console session.
         """
-        if (token_id := self._valid_token_ids.get(user)) and await self._find_valid([token_id]):
+        if await self.has_valid_token(user):
             return True
-        await self._listing.join_next_run()
-        now, known = self._environment.get_time(), self._index[user]
-        for info in [item for item in known.values() if _is_ended_session(item, now)]:
-            del known[info.token_id]
-        if token_id := await self._find_valid([k for k, v in known.items() if now < v.expires_at]):
-            self._valid_token_ids[user] = token_id
-            return True
-        self._valid_token_ids.pop(user, None)
         start, end = since - _SUBMISSION_MARGIN_SECONDS, since + _SUBMISSION_MARGIN_SECONDS
         api_token_ids = [
             item.token_id
-            for item in known.values()
+            for item in self._index[user].values()
             if not is_session_token(item) and item.created_at <= end and start < item.expires_at
         ]
         infos = await self._tokens.read_tokens(api_token_ids)
         return all(item.revoked_at is not None and item.revoked_at <= start for item in infos)
 
-    async def _find_valid(self, token_ids: list[str]) -> str | None:
-        infos, now = await self._tokens.read_tokens(token_ids), self._environment.get_time()
-        valid = (item for item in infos if item.revoked_at is None and now < item.expires_at)
-        return next((item.token_id for item in valid), None)
+    async def has_valid_token(self, user: str, *, includes_sessions: bool = True) -> bool:
+        async def has_any(candidates: Iterable[TokenInfo]) -> bool:
+            now = self._environment.get_time()
+            token_ids = [
+                item.token_id
+                for item in candidates
+                if now < item.expires_at and (includes_sessions or not is_session_token(item))
+            ]
+            infos = await self._tokens.read_tokens(token_ids) if token_ids else []
+            return any(item.revoked_at is None for item in infos)
+
+        known = self._index[user]
+        for info in [
+            i for i in known.values() if _is_ended_session(i, self._environment.get_time())
+        ]:
+            del known[info.token_id]
+        if await has_any(known.values()):
+            return True
+        await self._listing.join_next_run()
+        return await has_any(known.values())
 
     async def _list_new_tokens(self) -> None:
         """Add the tokens that have yet to reach this replica."""

@@ -129,7 +129,9 @@ class OidcProvider:
             raise AuthenticationError(f"invalid OIDC claims: {error}") from None
         groups = [groups] if isinstance(groups, str) else groups or []
         roles = frozenset(role for group, role in config.role_mapping.items() if group in groups)
-        if "analyst" not in roles:
+        # A provider replaces a long list of groups by a reference, which says nothing about them.
+        is_distributed = config.roles_claim in (claims.get("_claim_names") or ())
+        if "analyst" not in roles and not is_distributed:
             self.on_missing_analyst_role(name)
         if not roles:
             raise AuthenticationError(

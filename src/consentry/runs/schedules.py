@@ -19,7 +19,7 @@ from consentry.consent.approval.validity import DeliveryPreview
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.resources.data import EngineResources
 from consentry.consent.rollback.hold import create_void_error
-from consentry.contracts.standing import get_windows
+from consentry.contracts.standing import VALID_SECONDS_MAX, get_windows
 from consentry.ledger.intents import Write
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
@@ -111,6 +111,7 @@ class Schedules:
         self._submissions = submissions
         self._schedules: dict[str, _Schedule] = {}  # The open ones, by contract id
         self._watchers: dict[str, asyncio.Event] = {}  # By the key of an awaited outcome
+        self._stopped_users: set[str] = set()  # They have no window that is left to stop
         # Whether an analyst of some time still is one. The API server, which has tokens, sets it.
         self.is_analyst: Callable[[str, float], Awaitable[bool]] = _assume_role
         coordinator.check_window = self._check_window
@@ -165,11 +166,33 @@ class Schedules:
         await self._end_schedule(schedule, "stopped", f"{user.name} stopped it", user, outcome)
         return await self._describe(record)
 
-    def report_lost_role(self, user: str) -> None:
-        """Stop the schedules of `user`, whose identity provider has withdrawn the analyst role."""
-        for schedule in self._schedules.values():
-            if schedule.first_run.user == user:
-                self._resources.tasks.start(self._end_schedule(schedule, "stopped", _LOST_ROLE))
+    def report_lost_role(self, user: str, has_token: Callable[[], Awaitable[bool]]) -> None:
+        """Call `stop_user_schedules` in the background. Each request of an officer calls this."""
+        if user not in self._stopped_users:
+            self._resources.tasks.start(self.stop_user_schedules(user, has_token))
+
+    async def stop_user_schedules(
+        self, user: str, has_token: Callable[[], Awaitable[bool]]
+    ) -> None:
+        """Unless `has_token`, stop the schedules of `user`, and the last windows of ended ones."""
+        resources, is_stopped = self._resources, False
+        cursor = resources.environment.get_time() - VALID_SECONDS_MAX, ""
+        self._stopped_users.add(user)  # First, since a schedule that is added meanwhile removes it
+        try:
+            pages = resources.iter_pages(SCHEDULE_GROUP, subject=user, cursor=cursor)
+            records = [record async for page in pages for record in page]
+            if records and await has_token():
+                return
+            for record in records:
+                schedule = await self._load_schedule(record)
+                if resources.ledger.get_local(CLOSED_PREFIX + record.key) is None:
+                    await self._end_schedule(schedule, "stopped", _LOST_ROLE)
+                else:
+                    await self._cancel_last_windows(schedule, self._count_fired(schedule))
+            is_stopped = True
+        finally:
+            if not is_stopped:
+                self._stopped_users.discard(user)
 
     async def _check_window(self, user: str, since: float) -> None:
         """Refuse a window whose user has left since it was fired, which may be long ago."""
@@ -252,6 +275,7 @@ class Schedules:
                     await backoff.sleep()
             self._schedules.pop(contract_id, None)
 
+        self._stopped_users.discard(record.subject)
         self._resources.tasks.start(follow_schedule())
 
     def _observe_end(self, record: Record) -> None:
@@ -321,7 +345,7 @@ class Schedules:
 
     async def _fire_window(self, schedule: _Schedule, index: int) -> None:
         resources, first_run = self._resources, schedule.first_run
-        if not await self.is_analyst(first_run.user, first_run.submitted_at):
+        if not await self.is_analyst(first_run.user, schedule.parent.contract.created_at):
             return await self._end_schedule(schedule, "stopped", _LOST_ROLE)
         await self._register_run(schedule, index - 1)  # So that slots are in the order of windows
 
@@ -373,11 +397,14 @@ class Schedules:
             index += 1
         await self._register_run(schedule, index - 1)
         if _LOST_ROLE in (message, decode(cause.value, EventRecord).details["message"]):
-            recent = range(max(index - UNFINISHED_RUN_COUNT_MAX, 0), index)
-            await self._cancel_windows(schedule, recent, _LOST_ROLE_REFUSAL)
+            await self._cancel_last_windows(schedule, index)
         elif state == "stopped" and resources.environment.get_time() < schedule.ends.start:
             await self._cancel_windows(schedule, [0], "the schedule has ended before this window")
         await ledger.append([resources.create_closure(get_schedule_key(contract_id))])
+
+    async def _cancel_last_windows(self, schedule: _Schedule, fired_count: int) -> None:
+        indexes = range(max(fired_count - UNFINISHED_RUN_COUNT_MAX, 0), fired_count)
+        await self._cancel_windows(schedule, indexes, _LOST_ROLE_REFUSAL)
 
     async def _cancel_windows(
         self, schedule: _Schedule, indexes: Iterable[int], message: str

@@ -224,6 +224,27 @@ def test_policy_that_refuses_the_parent_stops_each_child(analyst, apply_rules):
     assert_refused(analyst.start_run(first.contract_id), "policy_violation", "bank_02")
 
 
+def test_refused_fetch_ends_a_parent_that_the_policy_refuses_too(analyst, apply_rules):
+    first = analyst.submit(create_on_demand())
+    fetch_total(first)
+    apply_rules()
+    assert_refused(first, "policy_violation", "bank_02")
+    apply_rules(STANDING_RULE)
+    assert_refused(analyst.start_run(first.contract_id), "policy_violation", "bank_02")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a child contract has its own user"
+)
+def test_further_run_of_an_ordinary_contract_names_its_user(alliance, analyst, officer):
+    first = analyst.submit(create_contract(recipients=["bank_01"], max_runs=2))
+    fetch_total(first)
+    with connect_new_analyst(alliance, "deputy") as (deputy, _):
+        fetch_total(run := deputy.start_run(first.contract_id))
+    releases = officer.iter_audit_records(kind="release", contract_id=first.contract_id)
+    assert {r.contract.requester for r in releases if r.run_id == run.run_id} == {"bank_01/deputy"}
+
+
 def test_revocation_of_the_parent_ends_its_results_and_its_schedule(alliance, analyst, officer):
     first = analyst.submit(create_contract(schedule={"every": "1s"}))
     runs = list(itertools.islice(analyst.iter_runs(first.contract_id), 2))

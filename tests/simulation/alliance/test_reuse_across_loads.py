@@ -223,8 +223,9 @@ async def race_with_comparison(seed):
             await workload.run_analysis(workload.create_draft(max_staleness=max_staleness))
         # Only a revocation or a purge that such a request has started may precede all replies.
         assert world.counts["snapshot comparisons"] > 0 or world.counts["refusing interruptions"]
+        return world.counts["snapshot comparisons"]
 
 
-@pytest.mark.parametrize("seed", range(12))
-def test_promises_hold_when_a_change_races_with_a_comparison(seed):
-    run_simulation(race_with_comparison(seed))
+def test_promises_hold_when_a_change_races_with_a_comparison():
+    comparison_counts = [run_simulation(race_with_comparison(seed)) for seed in range(16)]
+    assert sum(map(bool, comparison_counts)) >= 12

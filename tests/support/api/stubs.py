@@ -183,7 +183,10 @@ class StubNode:
                 gateway=self,
                 deliveries=self,
                 leases=self,
-                schedules=SimpleNamespace(report_lost_role=self.former_analysts.append),
+                schedules=SimpleNamespace(
+                    report_lost_role=lambda user, _: self.former_analysts.append(user),
+                    stop_user_schedules=lambda *_: asyncio.sleep(0),
+                ),
                 hold=SimpleNamespace(is_held_locally=False),
                 witnesses=SimpleNamespace(publish=lambda: asyncio.sleep(0)),
             ),

@@ -76,6 +76,7 @@ def test_token_that_is_revoked_during_the_submission_ends_the_role(member):
         )
         member.now += 1
         assert not await member.is_analyst("carol", member.now)
+        assert await member.is_analyst("carol", member.now + 10)  # That one used OIDC.
 
     asyncio.run(run_scenario())
 
@@ -93,7 +94,7 @@ def test_windows_share_one_listing_and_then_read_no_earlier_token(member, sessio
             member.now += DAY
         assert (await check_windows())[0] == session_count
         member.now += HOUR
-        assert await check_windows() == (0, 100)
+        assert await check_windows() == (0, 50)
 
     since = member.now
     asyncio.run(run_scenario())

@@ -1,6 +1,7 @@
 """Evaluates an approval again under a later policy or release, and records the outcome."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 
 from msgspec.structs import replace
 
@@ -141,9 +142,13 @@ class Renewals:
 
         `stored_keys` are the revocations that have refused an earlier renewal of the child.
         """
-        if contract.parent is None or not proposal.is_approved:
+        if contract.parent is None:
             return proposal
         parent, version = await self._contracts.get_parent(contract), proposal.policy_version
+        if not proposal.is_approved:
+            with suppress(RefusedError):  # If that policy refuses the parent too, that is final.
+                await self.get_current_approval(parent, version, is_optional=is_optional)
+            return proposal
         try:
             approval = await self.get_current_approval(parent, version, is_optional=is_optional)
             check_unrevoked(self._resources.member, approval, stored_keys)

@@ -1,5 +1,6 @@
 """Identifies the user behind a request, by API token or OIDC token."""
 
+from functools import partial
 from typing import TYPE_CHECKING
 
 from aiohttp import web
@@ -7,7 +8,8 @@ from aiohttp import web
 from consentry.model.errors import AuthenticationError
 from consentry.model.identity import User
 from consentry.node.analyst_tokens import AnalystTokens
-from consentry.node.authentication import TOKEN_PREFIX, TokenStore, get_token_id
+from consentry.node.authentication import TOKEN_PREFIX, TokenStore, get_token_id, is_session_token
+from consentry.wire.api import TokenInfo
 
 if TYPE_CHECKING:
     from consentry.node.authentication_oidc import OidcProvider
@@ -30,20 +32,30 @@ def find_token_id(request: web.Request) -> str | None:
 class Authenticator:
     def __init__(self, context: "NodeContext") -> None:
         self.tokens = TokenStore(context.environment, context.ledger, context.config.directory)
-        schedules = context.services.schedules
-        schedules.is_analyst = AnalystTokens(
-            context.environment, context.ledger, self.tokens
-        ).is_analyst
+        self._analyst_tokens = AnalystTokens(context.environment, context.ledger, self.tokens)
+        self._schedules = context.services.schedules
+        self._schedules.is_analyst = self._analyst_tokens.is_analyst
         self.oidc: OidcProvider | None = None
         if context.config.oidc is not None:
             # A node without a provider does not spend memory on PyJWT.
             from consentry.node import authentication_oidc
 
             self.oidc = authentication_oidc.OidcProvider(context.config.oidc)
-            self.oidc.on_missing_analyst_role = schedules.report_lost_role
+            self.oidc.on_missing_analyst_role = self._report_lost_role
 
     async def authenticate(self, request: web.Request, *, needs_quorum: bool = True) -> User:
         token = get_bearer_token(request)
         if self.oidc is not None and not token.startswith(TOKEN_PREFIX):
             return await self.oidc.authenticate(token)
         return await self.tokens.authenticate(token, needs_quorum=needs_quorum)
+
+    async def report_revocation(self, info: TokenInfo, revoked_by: str) -> None:
+        """Unlike a sign-out, an admin's revocation of a user's last session stops the schedules."""
+        if is_session_token(info) and "analyst" in info.roles and revoked_by != info.user:
+            has_token = partial(self._analyst_tokens.has_valid_token, info.user)
+            await self._schedules.stop_user_schedules(info.user, has_token)
+
+    def _report_lost_role(self, user: str) -> None:
+        """The roles of an earlier session are outdated, but an API token has its own."""
+        has_token = partial(self._analyst_tokens.has_valid_token, user, includes_sessions=False)
+        self._schedules.report_lost_role(user, has_token)

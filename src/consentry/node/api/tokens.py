@@ -55,6 +55,7 @@ async def revoke_token(call: Call, token_id: str) -> TokenInfo:
     """Revoke an API token. The response takes two seconds, after which no node accepts it."""
     info = await call.authenticator.tokens.revoke_token(token_id, call.user.name, call.outcome)
     await call.context.services.witnesses.publish()
+    await call.authenticator.report_revocation(info, call.user.name)
     return info
 
 

@@ -90,7 +90,7 @@ class AllianceMachine(ClockMachine):
             return open_records
 
         ledger.revoke_all = revoke_observed
-        MemberVersions(self.environment, ledger).record_initial_version(is_first_boot=True)
+        MemberVersions(self.environment, ledger).record_initial_version(not world.is_upgrading)
         self.roster_store = RosterStore(self.environment, self.transport, ledger)
         self.roster_store.load_local()
         self.signer = _ObservedSigner(self)
@@ -153,6 +153,7 @@ class Alliance(World):
         self.engine_versions = {}  # By node, where it differs from the usual one
         self.slow_work_probability = random.choice([0.0, 0.1, 0.3])
         self.has_proxies = False  # Whether analysts fetch with a lease, through a proxy
+        self.is_upgrading = False  # Whether members start at the previous protocol version
         self.derived = {}  # By blob id
         self.step_pieces = {}  # By piece id
         self.key_sets = {}  # By the text that stands for the keys

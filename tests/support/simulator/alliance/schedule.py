@@ -53,6 +53,7 @@ async def run_schedule(seed):
     with use_hash_signatures():
         world = Alliance(seed, node_counts)
         world.has_proxies = seed % 3 == 2
+        world.is_upgrading = seed % 4 == 3
         world.loop.trace(node_counts)
         if random.random() < 0.3:
             world.enlarge_tables(OWNERS)
