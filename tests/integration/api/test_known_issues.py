@@ -1,0 +1,208 @@
+"""Expected failures: false statuses, ignored timeouts and refusals of valid requests."""
+
+import datetime
+import threading
+from contextlib import contextmanager
+
+import pyarrow
+import pytest
+
+import consentry
+import consentry.dbapi
+from consentry.model.errors import InvalidRequestError, NotFoundError
+from tests.support.alliances import TIMEOUT_SECONDS, create_policy
+
+RULE = {**create_policy()["rules"][0], "allow_standing": True}
+IBANS = ["DE89370400440532013000", "NL91ABNA0417164300"]
+
+
+@pytest.fixture(scope="module")
+def alliance(create_module_alliance):
+    alliance = create_module_alliance(
+        bank_count=3, nodes_per_bank=1, synthetic_row_count=0, policy=create_policy(rules=[RULE])
+    )
+    rows = {
+        "account_id": [1_000_000_001, 3_000_000_001],
+        "iban": IBANS,
+        "booked_at": [datetime.datetime(2026, 1, 1), datetime.datetime(2026, 12, 1)],
+    }
+    alliance.connect("bank_02", "admin").load_table("payments", pyarrow.table(rows))
+    return alliance
+
+
+@pytest.fixture
+def analyst(alliance):
+    return alliance.connect("bank_01")
+
+
+@pytest.fixture
+def set_conditions(alliance):
+    """Return a function that adds conditions to the owner's rule for the duration of a test."""
+
+    def apply_conditions(**conditions):
+        policy = create_policy(rules=[{**RULE, "conditions": conditions}])
+        alliance.connect("bank_02", "officer").apply_policy(policy)
+
+    yield apply_conditions
+    apply_conditions()
+
+
+def create_contract(sql="SELECT iban FROM bank_02.payments", **fields):
+    return {"purpose": "fraud", "owners": ["bank_02"], "escrows": ["bank_03"], "sql": sql, **fields}
+
+
+def finish_run(analyst, contract):
+    run = analyst.submit(contract)
+    run.fetch_result(TIMEOUT_SECONDS)
+    return run
+
+
+@contextmanager
+def pause_member(alliance, member, seconds_max):
+    """Yield an event that is set when `member` resumes, after at most `seconds_max`."""
+    has_resumed = threading.Event()
+
+    def resume_member():
+        has_resumed.set()
+        alliance.resume_node(member, 0)
+
+    timer = threading.Timer(seconds_max, resume_member)
+    alliance.pause_node(member, 0)
+    timer.start()
+    try:
+        yield has_resumed
+    finally:
+        timer.cancel()
+        resume_member()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check passes row_count=0")
+def test_result_over_a_lowered_row_limit_does_not_read_ready(analyst, set_conditions):
+    run = finish_run(analyst, create_contract())
+    set_conditions(max_result_rows=1)
+    current_state = run.get_status().current_state
+    with pytest.raises(consentry.RefusedError):
+        run.fetch_result(TIMEOUT_SECONDS)
+    assert current_state != "ready"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a silent approver is omitted")
+def test_revoked_result_does_not_read_ready_while_its_owner_is_silent(alliance, analyst):
+    run = finish_run(analyst, create_contract())
+    alliance.connect("bank_02", "officer").revoke(contract_id=run.contract_id)
+    with pause_member(alliance, "bank_02", TIMEOUT_SECONDS):
+        status = run.get_status()
+    assert status.current_state != "ready" or "bank_02" in status.waiting_for
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="every TimeoutError counts as a stall")
+def test_fetch_of_a_pending_run_through_one_url_raises_run_pending_error(analyst):
+    run = analyst.submit(create_contract(purpose="research"))
+    with pytest.raises(consentry.RunPendingError):
+        run.fetch_result(timeout_seconds=2)
+
+
+@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="silence counts as a missing contract")
+def test_recipient_iterates_runs_while_the_requester_is_silent(alliance, analyst):
+    contract = create_contract(
+        "SELECT $value AS value, count(*) FROM bank_01.events",
+        owners=["bank_01"],
+        recipients=["bank_01", "bank_02"],
+        parameters={"value": 1},
+        run_parameters={"value": {"min": 0}},
+    )
+    alliance.connect("bank_01", "admin").load_table("events", pyarrow.table({"id": [1]}))
+    run = finish_run(analyst, contract)
+    with pause_member(alliance, "bank_01", 30):
+        runs = alliance.connect("bank_02").iter_runs(run.contract_id, None, TIMEOUT_SECONDS)
+        assert next(runs).run_id == run.run_id
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the timeout starts after submit")
+def test_driver_timeout_covers_the_submission(alliance):
+    profile_path = alliance.get_profile_path("bank_01")
+    options = {"purpose": "research", "owners": ["bank_02"], "timeout_seconds": 0.5}
+    with (
+        consentry.dbapi.connect(profile_path, **options) as connection,
+        pause_member(alliance, "bank_01", 5) as has_resumed,
+    ):
+        with pytest.raises(consentry.dbapi.OperationalError):
+            connection.cursor().execute("SELECT count(*) FROM bank_02.payments")
+        assert not has_resumed.is_set()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=consentry.InvalidContractError, reason="the value changes the filter's cast"
+)
+@pytest.mark.parametrize(
+    ("filter_sql", "default", "limits", "value"),
+    [
+        ("account_id IN $value", [1_000_000_001], {"max_items": 9}, [3_000_000_001]),
+        (
+            "booked_at >= $value",
+            datetime.date(2026, 1, 1),
+            {"min": "2026-01-01"},
+            datetime.datetime(2026, 11, 1, 10),
+        ),
+    ],
+    ids=["wider_integer", "timestamp_for_date"],
+)
+def test_standing_contract_accepts_a_value_within_its_limits(
+    analyst, filter_sql, default, limits, value
+):
+    contract = create_contract(
+        f"SELECT iban FROM bank_02.payments WHERE {filter_sql}",
+        parameters={"value": default},
+        run_parameters={"value": limits},
+    )
+    contract_id = finish_run(analyst, contract).contract_id
+    run = analyst.start_run(contract_id, parameters={"value": value})
+    assert run.fetch_result(TIMEOUT_SECONDS)["iban"].to_pylist() == IBANS[1:]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=consentry.InvalidContractError, reason="the length joins the token class"
+)
+def test_filter_on_a_tokenized_column_may_have_a_length_literal(analyst):
+    contract = create_contract(
+        "SELECT iban FROM bank_02.payments WHERE left(iban, 2) = $country",
+        parameters={"country": "NL"},
+        tokenize=["payments.iban"],
+    )
+    assert analyst.submit(contract).fetch_result(TIMEOUT_SECONDS)["iban"].to_pylist() == IBANS[1:]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the escrow detects the tokens")
+def test_rule_with_a_postcondition_approves_no_run_that_the_escrow_must_refuse(
+    analyst, set_conditions
+):
+    set_conditions(post=["SELECT count(*) <= 10 FROM result"])
+    finish_run(analyst, create_contract())
+    run = analyst.submit(create_contract(tokenize=["payments.iban"]))
+    status = run.wait(TIMEOUT_SECONDS)
+    assert (status.state, status.member) != ("refused", "bank_03"), status.message
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InvalidRequestError, reason="the table's columns are ignored"
+)
+@pytest.mark.parametrize(
+    ("suffix", "header", "row", "options"),
+    [
+        ("jsonl", "", '{"id": 1}\n', {}),
+        (
+            "csv",
+            "date,time\n",
+            "2026-01-13,09:05:00\n",
+            {"derive": {"booked_at": '"date" + "time"::TIME'}, "columns": ["booked_at"]},
+        ),
+    ],
+    ids=["json_lines", "csv_with_derived_column"],
+)
+def test_empty_export_declares_completeness(alliance, tmp_path, suffix, header, row, options):
+    admin, path = alliance.connect("bank_02", "admin"), tmp_path / f"export.{suffix}"
+    for hour, content in enumerate([header + row, header]):
+        path.write_text(content)
+        complete_through = datetime.datetime(2026, 1, 14, hour, tzinfo=datetime.UTC)
+        table = admin.load_table(suffix, path, complete_through=complete_through, **options)
+    assert table.complete_through == complete_through

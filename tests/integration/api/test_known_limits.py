@@ -1,0 +1,116 @@
+"""Expected failures: memory outside a node's budget, and work that a failover repeats."""
+
+import http.client
+import ssl
+from contextlib import ExitStack, closing
+from urllib.parse import urlsplit
+
+import pyarrow
+import pytest
+from msgspec.structs import replace
+
+import consentry
+from consentry.wire.storage import RESULT_CHUNK_BYTES
+from tests.support.alliances import TIMEOUT_SECONDS, create_policy, wait_until
+from tests.support.api.http_client import send_request
+from tests.support.proxies import run_haproxy
+
+MEMORY_BYTES = 64 << 20
+ROWS_SQL = "SELECT iban, range AS id, repeat('x', 99) AS text FROM bank_01.payments, range($count)"
+FUNCTION_SOURCE = f"""
+import consentry
+
+@consentry.contract_function
+def train(context):
+    return {{"byte_count": len(b"x" * {8 * MEMORY_BYTES})}}
+"""
+
+
+@pytest.fixture(scope="module")
+def alliance(create_module_alliance):
+    alliance = create_module_alliance(
+        bank_count=2,
+        nodes_per_bank=3,
+        synthetic_row_count=0,
+        policy=create_policy(),
+        node_memory_bytes=MEMORY_BYTES,
+    )
+    alliance.connect("bank_01", "admin").load_table("payments", pyarrow.table({"iban": ["NL91"]}))
+    return alliance
+
+
+def create_contract(row_count, **fields):
+    terms = {"purpose": "fraud", "owners": ["bank_01"], "parameters": {"count": row_count}}
+    return {"sql": ROWS_SQL, **terms, **fields}
+
+
+def finish_run(alliance, contract):
+    run = alliance.connect("bank_01").submit(contract)
+    if (status := run.wait(TIMEOUT_SECONDS)).state != "ready":
+        pytest.fail(f"the run is not ready: {status}")
+    return run
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each function has its own 2 GiB")
+def test_function_cannot_hold_eight_times_the_memory_budget(alliance):
+    analyst = alliance.connect("bank_01")
+    contract = create_contract(1, function={"name": "train", "source": FUNCTION_SOURCE})
+    [rule] = create_policy()["rules"]
+    rule["function_hashes"] = [analyst.explain(contract).function_hash]
+    policy = create_policy(rules=[rule, {**create_policy()["rules"][0], "name": "sql"}])
+    alliance.connect("bank_01", "officer").apply_policy(policy)
+    assert analyst.submit(contract).wait(TIMEOUT_SECONDS).state != "ready"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it starts at the first chunk")
+def test_resumed_download_of_a_tokenized_result_reads_only_its_end(alliance):
+    rows = pyarrow.table({"iban": ["NL91"] * 100_000, "text": ["x" * 99] * 100_000})
+    alliance.connect("bank_01", "admin").load_table("notes", rows)
+    contract = create_contract(0, sql="SELECT * FROM bank_01.notes", tokenize=["notes.iban"])
+    run = finish_run(alliance, contract | {"escrows": ["bank_02"]})
+    profile, path = alliance.connect("bank_01").profile, f"/v1/runs/{run.run_id}/result"
+    byte_count = len(send_request(profile, "GET", path).data)
+    send_request(profile, "GET", f"{path}?offset={byte_count - 100}")
+    auditor = alliance.connect("bank_02", "auditor")
+
+    def list_delivered_bytes():
+        records = auditor.iter_audit_records(kind="delivery", contract_id=run.contract_id)
+        byte_counts = [record.byte_count for record in records]
+        return len(byte_counts) >= 2 and None not in byte_counts and byte_counts
+
+    assert wait_until(list_delivered_bytes)[-1] < byte_count / 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no budget counts download buffers")
+def test_buffers_of_stalled_downloads_fit_the_memory_budget(alliance):
+    """Each open download holds at least one chunk."""
+    run, profile = (
+        finish_run(alliance, create_contract(400_000)),
+        alliance.connect("bank_01").profile,
+    )
+    context = ssl.create_default_context(cadata=profile.ca_certificate)
+    address, statuses = urlsplit(profile.urls[0]).netloc, []
+    headers = {"Authorization": f"Bearer {profile.token}"}
+    with ExitStack() as stack:
+        for _ in range(MEMORY_BYTES // RESULT_CHUNK_BYTES + 16):
+            connection = http.client.HTTPSConnection(address, timeout=60, context=context)
+            stack.enter_context(closing(connection))
+            connection.request("GET", f"/v1/runs/{run.run_id}/result", headers=headers)
+            statuses.append(connection.getresponse().status)
+    assert statuses.count(200) * RESULT_CHUNK_BYTES <= MEMORY_BYTES
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only a download changes connections")
+def test_request_through_a_load_balancer_leaves_a_paused_node(alliance, tmp_path):
+    """The client reuses its open connections, one of which leads to a node that is paused."""
+    with run_haproxy(alliance, "bank_01", tmp_path, False, "127.0.0.1") as port:
+        profile = replace(alliance.connect("bank_01").profile, urls=(f"https://127.0.0.1:{port}",))
+        with consentry.connect(profile, timeout_seconds=10) as client:
+            expected = client.list_tables()
+            for index in range(3):
+                alliance.pause_node("bank_01", index)
+                try:
+                    for _ in range(6):
+                        assert client.list_tables() == expected
+                finally:
+                    alliance.resume_node("bank_01", index)

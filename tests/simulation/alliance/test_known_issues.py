@@ -1,0 +1,266 @@
+"""Expected failures: load that counts as a fault, work that nothing ends, and false statuses."""
+
+import asyncio
+from collections import Counter
+from contextlib import suppress
+from dataclasses import replace
+from functools import partial
+
+import pytest
+
+from consentry.consent.approval import inbox
+from consentry.consent.rollback.witness_keeper import _LIST_TOPIC
+from consentry.consent.rollback.witnessed_revocations import LIST_COUNT
+from consentry.model.errors import ConflictError
+from consentry.runs import coordination
+from consentry.runs.listing import ListReceivedRuns
+from consentry.runtime import priority
+from tests.simulation.alliance.test_escrow_work import finish_run
+from tests.simulation.alliance.test_limits import submit_burst
+from tests.simulation.alliance.test_stages import slow_tasks, wait_until
+from tests.support.simulator.alliance.consents import create_policy
+from tests.support.simulator.alliance.engine import FakeWorkspace
+from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
+from tests.support.simulator.alliance.users import ANALYST, OFFICER, Analyst
+from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
+from tests.support.simulator.runner import run_simulation
+
+RESEARCH_POLICY = replace(INITIAL_POLICY, purposes=(*INITIAL_POLICY.purposes, "research"))
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def run_scenario(coroutine):
+    """A `Violation` is an `AssertionError` too, which the marks must not hide."""
+    try:
+        return run_simulation(coroutine)
+    except AssertionError as error:
+        pytest.fail(f"the scenario failed: {error!r}")
+
+
+def list_links(machine):
+    links = {(machine.node, node) for node in machine.world.machines if node != machine.node}
+    return links | {link[::-1] for link in links}
+
+
+async def submit_runs(workload, run_count, **fields):
+    analysts = [Analyst(workload.world, REQUESTER) for _ in range(run_count)]
+    for analyst in analysts:
+        await analyst.submit(workload.create_draft(**fields))
+    return analysts
+
+
+@expect_failure("a full memory queue counts as a failed node")
+def test_concurrent_staged_runs_release_each_row_once(monkeypatch):
+    run_count = 6
+
+    async def count_releases():
+        async with start_workload(0, [ESCROW], has_stages=True) as workload:
+            analysts = await submit_runs(workload, run_count)
+            await asyncio.gather(*(workload.follow_run(analyst, 0) for analyst in analysts))
+            shares = Counter()
+            for item, count in workload.world.released_slices.items():
+                shares[item.path] += count / item.hash_share[2]
+            return max(shares.values())
+
+    slow_tasks(monkeypatch, 1)
+    monkeypatch.setattr(priority, "_QUEUE_SIZE_PER_REQUESTER", 4)
+    assert run_scenario(count_releases()) == pytest.approx(run_count)
+
+
+@expect_failure("only a refusal stops the attempts of a run")
+def test_superseded_attempt_ends_once_its_run_is_ready(monkeypatch):
+    compute, attempts = FakeWorkspace.compute, []
+
+    async def delay_first_computation(workspace, job):
+        attempts.append((workspace.machine, asyncio.current_task()))
+        if len(attempts) == 1:
+            await asyncio.sleep(900)
+        return await compute(workspace, job)
+
+    async def count_running_attempts():
+        async with start_workload(0, [ESCROW]) as workload:
+            network, run = workload.world.network, workload.start(finish_run(workload))
+            await wait_until(lambda: attempts)
+            [(machine, _)] = attempts
+            network.cut_links = list_links(machine)
+            machine.pause()
+            await run
+            network.cut_links = set()
+            machine.resume()
+            await asyncio.sleep(600)
+            return sum(not task.done() for _, task in attempts)
+
+    monkeypatch.setattr(FakeWorkspace, "compute", delay_first_computation)
+    assert run_scenario(count_running_attempts()) == 0
+
+
+@expect_failure("a cancellation is sent once, from memory")
+def test_cancelled_job_ends_although_the_requester_restarts(monkeypatch):
+    job_tasks = []
+
+    async def compute_endlessly(workspace, job):
+        job_tasks.append(asyncio.current_task())
+        await asyncio.Event().wait()
+
+    async def count_running_jobs():
+        async with start_workload(0) as workload:
+            world = workload.world
+            [gateway], [escrow] = map(world.list_machines, (REQUESTER, ESCROW))
+            [analyst] = await submit_runs(workload, 1)
+            await wait_until(lambda: job_tasks)
+            world.network.cut_links = {(gateway.node, escrow.node), (escrow.node, gateway.node)}
+            await analyst.cancel()
+            gateway.crash()
+            await asyncio.sleep(1)
+            world.network.cut_links = set()
+            await world.boot_all()
+            await asyncio.sleep(600)
+            running_count = sum(not task.done() for task in job_tasks)
+            await workload.officers[OWNERS[0]].revoke(SCOPE)
+            return running_count
+
+    monkeypatch.setattr(FakeWorkspace, "compute", compute_endlessly)
+    assert run_scenario(count_running_jobs()) == 0
+
+
+@expect_failure("a run counts as running before its escrow has answered")
+def test_runs_that_wait_for_a_failed_escrow_block_no_other_run(monkeypatch):
+    async def count_accepted_runs():
+        async with start_workload(0) as workload:
+            [gateway], [escrow] = map(workload.world.list_machines, (REQUESTER, ESCROW))
+            await finish_run(workload)
+            escrow.crash()
+            await submit_burst(workload, gateway, 4)
+            await asyncio.sleep(120)
+            accepted_count = await submit_burst(workload, gateway, 1, escrows=OWNERS[:1])
+            await workload.world.boot_all()
+            return accepted_count
+
+    monkeypatch.setattr(coordination, "RUNNING_COUNT_MAX", 4)
+    assert run_scenario(count_accepted_runs()) == 1
+
+
+@expect_failure("each retry drops the escrow's wait reason")
+def test_statuses_of_a_backlog_name_the_failed_escrow():
+    async def list_wait_reasons():
+        async with start_workload(0) as workload:
+            await finish_run(workload)
+            workload.world.list_machines(ESCROW)[0].crash()
+            analysts = await submit_runs(workload, 40)
+            await asyncio.sleep(20)
+            for analyst in analysts:
+                await analyst.refresh_status(0.0)
+            await workload.world.boot_all()
+            return [analyst.status.wait_reasons.get(ESCROW) for analyst in analysts]
+
+    assert set(run_scenario(list_wait_reasons())) == {"outage"}
+
+
+@expect_failure("the state does not show an existing approval")
+def test_new_run_of_an_approved_contract_is_not_pending_approval_during_an_outage():
+    async def get_state():
+        async with start_workload(0) as workload:
+            first = await workload.run_analysis(workload.create_draft(max_runs=2), fetch_count=0)
+            workload.world.list_machines(OWNERS[0])[0].crash()
+            analyst = Analyst(workload.world, REQUESTER)
+            await analyst.start_run(first.status.contract_id)
+            await analyst.refresh_status(20.0)
+            await workload.world.boot_all()
+            return analyst.status.state
+
+    assert run_scenario(get_state()) != "pending_approval"
+
+
+@expect_failure("one request reads every run, within a fixed timeout")
+def test_search_of_a_recipient_reaches_an_old_run(monkeypatch):
+    """Each read of a run takes 0.2 s, so 30 runs take as long as 50,000 on a real node."""
+    get_run = coordination.Coordinator.get_run
+
+    async def get_run_slowly(coordinator, run_id):
+        await asyncio.sleep(0.2)
+        return await get_run(coordinator, run_id)
+
+    async def list_unavailable_members():
+        async with start_workload(0) as workload:
+            recipients = (REQUESTER, OWNERS[0])
+            await submit_runs(workload, 1, recipients=recipients, title="oldest")
+            await submit_runs(workload, 30, recipients=recipients)
+            await asyncio.sleep(30)
+            [machine] = workload.world.list_machines(OWNERS[0])
+            received_runs = machine.transport.dispatcher._handlers[ListReceivedRuns].__self__
+            search = received_runs.list_reports(ListReceivedRuns(ANALYST.name, None, 1, "oldest"))
+            with monkeypatch.context() as patch:
+                patch.setattr(coordination.Coordinator, "get_run", get_run_slowly)
+                return (await machine.process.create_task(search))[1]
+
+    assert run_scenario(list_unavailable_members()) == []
+
+
+@expect_failure("each witness stores the whole list again")
+def test_peer_keeps_only_the_revocation_lists_that_it_can_return():
+    async def count_lists():
+        async with start_workload(0) as workload:
+            world = workload.world
+            [owner] = world.list_machines(OWNERS[0])
+            await workload.officers[OWNERS[0]].revoke(SCOPE)
+            for _ in range(3 * LIST_COUNT):  # As after each upsert
+                await owner.process.create_task(owner.services.witnesses.publish())
+                await asyncio.sleep(5)
+            [peer] = world.list_machines(ESCROW)
+            records = await peer.process.create_task(
+                peer.ledger.list_records(_LIST_TOPIC, limit=99)
+            )
+            return sum(OWNERS[0] in record.key for record in records)
+
+    assert run_scenario(count_lists()) <= LIST_COUNT
+
+
+@expect_failure("the check and the write are two steps")
+def test_policy_is_not_applied_to_a_contract_that_its_preview_has_missed():
+    async def get_contract_state():
+        async with start_workload(0) as workload:
+            [owner], officer = workload.world.list_machines(OWNERS[0]), workload.officers[OWNERS[0]]
+            await workload.officers[REQUESTER].apply_policy(RESEARCH_POLICY)
+            policy, previews = create_policy(RESEARCH_POLICY), owner.services.policy_previews
+            preview = await owner.process.create_task(previews.preview_policy(OFFICER, policy))
+            analyst = Analyst(workload.world, REQUESTER)
+
+            async def check_and_receive_contract():
+                await previews.check_effects(OFFICER, policy, preview.effects_digest)
+                draft = workload.create_draft(owners=OWNERS[:1], purpose="research")
+                await workload.start(analyst.submit(draft))
+                await asyncio.sleep(1)
+
+            policies = owner.services.policies
+            policies.apply_policy = partial(
+                policies.apply_policy, check_effects=check_and_receive_contract
+            )
+            with suppress(ConflictError):
+                await officer.apply_policy(RESEARCH_POLICY)
+            await asyncio.sleep(10)
+            return await officer.get_state(analyst.status.contract_id)
+
+    assert run_scenario(get_contract_state()) == "pending"
+
+
+@expect_failure("a long inbox is read from the local replica")
+def test_long_inbox_lists_a_contract_that_the_node_has_missed(monkeypatch):
+    async def count_pending_contracts():
+        async with start_workload(0, OWNERS[:1]) as workload:
+            world = workload.world
+            await workload.officers[REQUESTER].apply_policy(RESEARCH_POLICY)
+            await submit_runs(workload, 2, purpose="research")
+            await asyncio.sleep(10)
+            lagging = world.list_machines(OWNERS[0])[0]
+            world.network.cut_links = list_links(lagging)
+            await submit_runs(workload, 1, purpose="research")
+            await asyncio.sleep(10)
+            world.network.cut_links = set()
+            call = lagging.services.listing.list_pending(OFFICER)
+            return len(await lagging.process.create_task(call))
+
+    monkeypatch.setattr(inbox, "_MAJORITY_READ_COUNT_MAX", 1)
+    assert run_scenario(count_pending_contracts()) == 3
