@@ -271,6 +271,8 @@ class Drafter:
         plan, checks = await plan_draft(self._contracts.plans, request, owned)
         tables = [(catalog.member, table) for catalog in owned for table in catalog.tables]
         tables += ((owner, table) for (owner, _), table in stale_tables.items())
+        if draft.omit_small_groups:
+            _check_counted_tables(request, plan, tables)
         while (
             names := list_tokenized_columns(draft, request, plan, tables)
         ) != request.tokenized_columns:
@@ -445,6 +447,32 @@ def _create_guard(
     limiting = set().union(*limiting_owners.values())
     uncounted = (owner for owner in draft.owners if owner in interested and limiting != {owner})
     return GroupGuard(tables, tuple(sorted(uncounted)), draft.omit_small_groups)
+
+
+def _check_counted_tables(
+    request: PlanRequest, plan: Plan, published: Sequence[tuple[str, PublishedTable]]
+) -> None:
+    """Refuse a table whose rows nobody has asked to count: a lookup table omits every group."""
+    if request.group_guard is None or len(request.tables) < 2:
+        return
+    aggregated = {
+        (item.owner, item.table) for item in plan.column_usage if "aggregate" in item.uses
+    }
+    for schema in request.tables:
+        key = schema.owner, schema.table
+        is_limited = any(
+            table.has_min_group_size
+            for owner, table in published
+            if table.name == schema.table and schema.owner in (None, owner)
+        )
+        is_meant = is_limited or schema.subject or key in aggregated
+        if key in request.group_guard.tables and not is_meant:
+            raise InvalidContractError(
+                "omit_small_groups: would omit each group with too few rows of "
+                f"{schema.owner or 'alliance'}.{schema.table}, which is every group if that is a "
+                "lookup table. Attach a lookup table as a frame. If its rows should count, select "
+                "count(DISTINCT ...) of one of its columns"
+            )
 
 
 def _add_stale_subject(schema: TableSchema, stale_tables: _StaleTables) -> TableSchema:

@@ -72,6 +72,18 @@ def test_size_of_the_contract_counts_a_lookup_table_and_no_frame(analyst):
     assert run.fetch_result(TIMEOUT_SECONDS).num_rows == 2
 
 
+@pytest.mark.parametrize("conditions", [{"min_group_size": 10}, {}])
+def test_omit_small_groups_never_empties_a_join_to_a_lookup_table(analyst, conditions):
+    sql = LOOKUP_SQL.replace("count(*)", "count(DISTINCT id)")
+    fields = {"conditions": conditions, "omit_small_groups": True}
+    with pytest.raises(InvalidContractError, match=r"bank_02\.regions, which is every group"):
+        analyst.submit(create_query(sql.format("bank_02.regions"), **fields))
+    regions = pyarrow.table({"region": [0, 1], "name": ["north", "south"]})
+    contract = create_query(sql.format("attached.regions"), **fields)
+    run = analyst.submit(contract, attachments={"regions": regions})
+    assert run.fetch_result(TIMEOUT_SECONDS).num_rows == 2
+
+
 def test_table_limit_does_not_count_a_lookup_table(analyst, apply_policy):
     apply_policy("bank_02", tables={"customers": {"min_group_size": 10}})
     contract = create_query(LOOKUP_SQL.format("bank_02.regions"), omit_small_groups=True)
