@@ -97,3 +97,24 @@ def test_attachment_replaces_one_of_the_same_name(open_console, tmp_path):
         click(page, "Attach")
         page.get_by_role("dialog").wait_for(state="detached")
     assert page.get_by_label("Parameters and terms").input_value().count("suspects:") == 1
+
+
+@expect_failure("the first probe fails after 30 s")
+def test_health_page_warns_of_a_paused_node(alliance, open_console):
+    page = open_console("bank_04", "admin", "#/health")
+    page.get_by_text("Suspected nodes").wait_for()
+    alliance.pause_node("bank_04", 0)
+    try:
+        expect(page.get_by_text("This view is out of date")).to_be_visible(timeout=15_000)
+    finally:
+        alliance.resume_node("bank_04", 0)
+
+
+@expect_failure("it is rounded to minutes")
+def test_interval_of_a_schedule_is_shown_exactly(alliance, open_console):
+    terms = {"owners": ["bank_02"], "schedule": {"every": "150s"}}
+    submit_contract(alliance, MONITOR_SQL, title="Interval", **terms)
+    page = open_console("bank_01", "analyst", "#/schedules")
+    row = page.get_by_role("row", name="Interval")
+    row.wait_for()
+    assert "3 min" not in row.get_by_role("cell").all_inner_texts()
