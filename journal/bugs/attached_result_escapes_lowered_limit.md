@@ -1,6 +1,6 @@
 # An attaching contract read a result that a lowered limit refused
 
-- **Found by:** a model-run test of earlier testers' leads.
+- **Found by:** a model-run test of earlier leads.
 - **Symptom:** An owner lowered `max_result_rows` from none to 10, which refused the fetch of a result of 100 rows. Ten runs of a standing contract that
   attached it still delivered all 100.
 - **Cause:** The origin's current conditions applied to the new result, and never to the attached one.
