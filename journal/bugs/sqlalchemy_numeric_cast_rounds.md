@@ -3,6 +3,9 @@
 - **Found by:** a model-run test of the clients.
 - **Symptom:** 1,000 rates of 0.000420 summed to 0.
 - **Cause:** A bare `NUMERIC` is `DECIMAL(18,3)` in DuckDB.
-- **Fix:** The cast adds a decimal zero, which widens an integer and keeps any other number. `DECIMAL(38,18)` would still round, and overflow in products.
-- **Cost:** A cast of text needs a precision and a scale. A `DOUBLE` stays one.
+- **Fix:** For an integer or a decimal, the cast adds a decimal zero; `DECIMAL(38,18)` would still round, and overflow in products. Floats, text, untyped operands and anything with a `/` pass through
+  their text to `DECIMAL(38,23)`, and the run is refused if digits are lost, except in the argument of `round`.
+- **Cost:** The product of two such wide casts, and a `DOUBLE` column that a model declares as `Numeric`, need a precision and a scale.
+- **Failed attempts:** The first fix added the zero to every operand. A model-run test of it found that a `DOUBLE` stayed one, so `round(cast(1.005, Numeric), 2)` gave 1.0, and that booleans and text failed.
+  The direct cast of a `DOUBLE` to 18 decimals gives 1.004999999999999872.
 - **Test:** `tests/integration/api/test_driver_values.py`, `test_cast_*`.

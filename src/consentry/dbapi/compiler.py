@@ -3,19 +3,24 @@
 import hashlib
 import re
 from collections.abc import Iterable
+from contextvars import ContextVar
+from dataclasses import dataclass, field
 from typing import Any
 
 from sqlalchemy import exc, types
 from sqlalchemy.dialects.postgresql import base
 from sqlalchemy.sql.expression import BindParameter, ColumnClause, TableClause
 
-from consentry.contracts.parameters import PARAMETER_NAME
-from consentry.dbapi import values
+from consentry.contracts.parameters import PARAMETER_COUNT_MAX, PARAMETER_NAME
+from consentry.dbapi import arithmetic, values
+from consentry.dbapi.arithmetic import get_storage_type
+from consentry.model.documents import VALUE_COUNT_MAX
 from consentry.model.sql import quote_literal
 
 # A longer `IN` list gets no parameter per item, since a contract has at most 256 parameters.
 _ITEM_PARAMETER_COUNT_MAX = 32
 _ITEM_SUFFIX = "_99_99"  # The longest that SQLAlchemy appends to the name of such a list
+_RESERVED_VALUE_COUNT = 2000  # Of a contract's values, for its other fields and parameters
 _DECIMAL_PATTERN = re.compile(r"DECIMAL\((\d+),(\d+)\)")
 _TYPES: dict[str, types.TypeEngine[Any]] = {
     "BOOLEAN": types.BOOLEAN(),
@@ -71,20 +76,36 @@ class Preparer(base.PGIdentifierPreparer):
         return item.schema or (self.dialect.default_schema_name if is_table else None)
 
 
-def _get_storage_type(type_: Any) -> Any:
-    return _get_storage_type(type_.impl) if isinstance(type_, types.TypeDecorator) else type_
+@dataclass
+class _Expansion:
+    """The `IN` lists of one execution, and what a contract's limits leave for further ones."""
+
+    free_parameter_count: int
+    free_item_count: int
+    # By the `repr` of the items: the operand and the SQL of each list that has them
+    lists: dict[str, list[tuple[Any, str]]] = field(default_factory=dict)
+
+    def reserve_parameters(self, parameter_count: int, item_count: int) -> bool:
+        if parameter_count > self.free_parameter_count or item_count > self.free_item_count:
+            return False
+        self.free_parameter_count -= parameter_count
+        self.free_item_count -= item_count
+        return True
+
+
+_expansion: ContextVar[_Expansion] = ContextVar("expansion")  # Threads share a cached `Compiler`.
 
 
 class Compiler(base.PGCompiler):
     def __init__(self, *arguments: Any, **options: Any) -> None:
-        self._operand_types: dict[str, Any] = {}  # Of the left side of `IN`, by its list's key
+        self._operands: dict[str, Any] = {}  # The left side of `IN`, by its list's key
         self._unparenthesized_keys: set[str] = set()
         self._parameter_names: dict[str, str] = {}  # By their lower case
         super().__init__(*arguments, **options)
 
     def visit_binary(self, binary: Any, *arguments: Any, **options: Any) -> Any:
         if isinstance(binary.right, BindParameter) and binary.right.expanding:
-            self._operand_types[binary.right.key] = _get_storage_type(binary.left.type)
+            self._operands[binary.right.key] = binary.left
         return super().visit_binary(binary, *arguments, **options)  # type: ignore[no-untyped-call]
 
     def visit_bindparam(self, bindparam: Any, **options: Any) -> Any:  # type: ignore[override]
@@ -97,6 +118,17 @@ class Compiler(base.PGCompiler):
             return sql[1:-1]
         return sql
 
+    def _process_parameters_for_postcompile(self, *arguments: Any, **options: Any) -> Any:
+        scalar_count = len(set(self.bind_names.values()))
+        scalar_count -= len({self.bind_names[item] for item in self.post_compile_params})
+        token = _expansion.set(
+            _Expansion(PARAMETER_COUNT_MAX - scalar_count, VALUE_COUNT_MAX - _RESERVED_VALUE_COUNT)
+        )
+        try:
+            return super()._process_parameters_for_postcompile(*arguments, **options)
+        finally:
+            _expansion.reset(token)
+
     def _literal_execute_expanding_parameter(  # type: ignore[override]
         self, name: str, parameter: Any, items: Any, **options: Any
     ) -> Any:
@@ -105,23 +137,48 @@ class Compiler(base.PGCompiler):
         if parameter.key not in self._unparenthesized_keys:
             bindings, sql = expand(name, parameter, items, **options)
             return bindings, re.sub(r":(?=\w)", "$", sql) if bindings else sql
-        operand_type = self._operand_types.get(parameter.key, types.NullType())
         item_types = getattr(parameter.type, "types", None)  # Of a tuple
         if len(items) == 0:
             bindings, sql = expand(name, parameter, [], **options)
             return bindings, f"({sql})"
         if item_types or (isinstance(items[0], tuple | list) and parameter.type._isnull):
             return [], self._format_rows(parameter, items)
+        # An expression matches that of `GROUP BY` only if both have the same parameters.
+        operand = self._operands.get(parameter.key)
+        equal_lists = _expansion.get().lists.setdefault(repr(list(items)), [])
+        for other, sql in equal_lists:
+            if operand is not None and operand.compare(other, compare_values=False):
+                return [], sql
+        bindings, sql = self._bind_items(name, parameter, items, **options)
+        if operand is not None:
+            equal_lists.append((operand, sql))
+        return bindings, sql
+
+    def _bind_items(self, name: str, parameter: Any, items: Any, **options: Any) -> tuple[Any, str]:
+        """Return the parameters and the SQL of an `IN` list of scalars."""
+        expand: Any = super()._literal_execute_expanding_parameter
+        operand, expansion = self._operands.get(parameter.key), _expansion.get()
+        operand_type = types.NullType() if operand is None else get_storage_type(operand.type)
         processor = parameter.type._cached_bind_processor(self.dialect)
         converted = values.convert_items(
             list(map(processor, items)) if processor else items, operand_type
         )
         is_short = len(items) <= _ITEM_PARAMETER_COUNT_MAX
-        # Only a parameter of its own takes the type of an operand that SQLAlchemy does not know.
-        prefers_list = not (is_short and isinstance(operand_type, types.NullType))
-        if prefers_list and not processor and values.is_list_parameter(converted, operand_type):
+        # Only a literal or a parameter of its own takes the type of an operand that SQLAlchemy does
+        # not know. In `text()`, a long list stays a parameter, which a tokenized column needs.
+        needs_cast = is_short or (operand is not None and isinstance(converted[0], str))
+        if (
+            not (needs_cast and isinstance(operand_type, types.NullType))
+            and not processor
+            and values.is_list_parameter(converted, operand_type)
+            and expansion.reserve_parameters(1, len(items))
+        ):
             return [(name, converted)], f"${name}"
-        if is_short and all(map(values.is_parameter, converted)):
+        if (
+            is_short
+            and all(map(values.is_parameter, converted))
+            and expansion.reserve_parameters(len(items), 0)
+        ):
             # SQLAlchemy applies `processor` to each binding.
             bindings, _ = expand(name, parameter, items if processor else converted, **options)
             return bindings, f"({', '.join(f'${key}' for key, _ in bindings)})"
@@ -133,7 +190,9 @@ class Compiler(base.PGCompiler):
         if any(len(row) != len(item_types) for row in rows):
             raise exc.CompileError(f"each tuple of the IN list must have {len(item_types)} items")
         columns = [
-            values.convert_items([self._process_value(item, type_) for item in column], type_)
+            values.convert_items(
+                [self._process_value(item, type_) for item in column], type_, is_field=True
+            )
             for column, type_ in zip(zip(*rows, strict=True), item_types, strict=True)
         ]
         texts = (", ".join(map(values.format_literal, row)) for row in zip(*columns, strict=True))
@@ -151,30 +210,23 @@ class Compiler(base.PGCompiler):
         return values.format_literal(values.convert_value(self._process_value(value, type_)))
 
     def visit_floordiv_binary(self, binary: Any, operator: Any, **options: Any) -> Any:
-        """DuckDB's `//` truncates integers. For decimals it is floating point, like `/`."""
-        operand_types = [_get_storage_type(item.type) for item in (binary.left, binary.right)]
-        left, right = (f"({self.process(item, **options)})" for item in (binary.left, binary.right))
-        if any(isinstance(item, types.Float) for item in operand_types):
-            return f"FLOOR({left} / {right})"
-        multiple = f"({left} - {left} % {right})"
-        quotient = f"{multiple} // {right}"
-        if not all(isinstance(item, types.Integer) for item in operand_types):
-            # The remainder of a rounded estimate is exact, and so small that its quotient is too.
-            estimate = f"CAST({quotient} AS BIGINT)"
-            remainder = f"({multiple} - CAST({estimate} AS DECIMAL(19, 0)) * {right})"
-            correction = f"CAST({remainder} // {right} AS BIGINT)"
-            quotient = f"{estimate} + {correction}"
-        is_rounded_up = f"{left} % {right} <> 0 AND ({left} < 0) <> ({right} < 0)"
-        return f"({quotient} - CASE WHEN {is_rounded_up} THEN 1 ELSE 0 END)"
+        operands = (binary.left, binary.right)
+        left, right = (f"({self.process(item, **options)})" for item in operands)
+        operand_types = [get_storage_type(item.type) for item in operands]
+        return arithmetic.format_floor_division(left, right, operand_types)
+
+    def visit_round_func(self, function: Any, **options: Any) -> str:
+        options["rounded_operand"] = next(iter(function.clauses), None)
+        return f"round{self.function_argspec(function, **options)}"
 
     def visit_cast(self, cast: Any, **options: Any) -> Any:
-        """A `Numeric` without a precision keeps every digit. DuckDB has no such type."""
-        target, source = _get_storage_type(cast.type), _get_storage_type(cast.clause.type)
+        target = get_storage_type(cast.type)
         is_decimal = isinstance(target, types.Numeric) and not isinstance(target, types.Float)
-        if not is_decimal or target.precision is not None or isinstance(source, types.String):
+        if not is_decimal or target.precision is not None:
             return super().visit_cast(cast, **options)  # type: ignore[no-untyped-call]
-        # The sum widens an integer to a decimal, and keeps any other number.
-        return f"(({self.process(cast.clause, **options)}) + CAST(0 AS DECIMAL(1, 0)))"
+        sql = f"({self.process(cast.clause, **options)})"
+        is_rounded = options.get("rounded_operand") is cast
+        return arithmetic.format_numeric_cast(sql, cast.clause, is_rounded=is_rounded)
 
     def visit_alias(self, alias: Any, *arguments: Any, **options: Any) -> Any:
         sql = super().visit_alias(alias, *arguments, **options)  # type: ignore[no-untyped-call]

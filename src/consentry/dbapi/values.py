@@ -5,11 +5,13 @@ to the type of its first, which truncates them.
 """
 
 import datetime
+import math
 import uuid
 from collections.abc import Sequence
 from decimal import Decimal
 from typing import Any
 
+import numpy
 from sqlalchemy import exc, types
 
 from consentry.client.arrays import convert_to_python
@@ -18,6 +20,7 @@ from consentry.model.errors import InvalidContractError
 from consentry.model.sql import quote_literal
 
 _DOUBLE_INTEGER_MAX = 2**53
+_DOUBLE_SCALE_MAX = 22  # Of the largest power of ten that a DOUBLE holds exactly
 
 
 def convert_value(value: Any) -> Any:
@@ -27,18 +30,58 @@ def convert_value(value: Any) -> Any:
         raise exc.CompileError(f"invalid value {value!r}: {error}") from None
 
 
-def convert_items(values: Sequence[Any], operand_type: Any) -> list[Any]:
-    """Return the items of an `IN` list, such that DuckDB's common type for them changes none."""
+def convert_items(values: Sequence[Any], operand_type: Any, *, is_field: bool = False) -> list[Any]:
+    """Return the items of an `IN` list, such that DuckDB's common type for them changes none.
+
+    `is_field`: the items are one field of the list's tuples.
+    """
     items = list(map(convert_value, values))
     has_text = {isinstance(item, str) for item in items if item is not None}
     if len(has_text) > 1 and isinstance(operand_type, types.String | types.NullType):
         raise exc.CompileError("an IN list must not mix text with other types")
+    numbers = [_convert_float(item) if isinstance(item, float) else item for item in items]
+    has_double = any(isinstance(item, float) for item in numbers)
+    if not has_double:
+        return numbers
+    if isinstance(operand_type, types.REAL) and is_field:  # A tuple would compare text as text.
+        return [_round_to_float32(item) if _is_finite_number(item) else item for item in items]
+    if isinstance(operand_type, types.REAL):  # Text takes the operand's type, FLOAT or DOUBLE.
+        return [str(item) if _is_finite_number(item) else item for item in items]
+    if isinstance(operand_type, types.Float):
+        return items
+    is_exact = isinstance(operand_type, types.Integer | types.DECIMAL)
     if any(
         isinstance(item, Decimal) or (isinstance(item, int) and abs(item) >= _DOUBLE_INTEGER_MAX)
-        for item in items
+        for item in (numbers if is_exact else items)
     ):
-        return [Decimal(str(item)) if isinstance(item, float) else item for item in items]
+        return [Decimal(str(item)) if isinstance(item, float) else item for item in numbers]
     return items
+
+
+def _is_finite_number(value: Any) -> bool:
+    return type(value) in (int, float, Decimal) and math.isfinite(value)
+
+
+def _round_to_float32(value: Any) -> float:
+    """A value beyond the range of FLOAT stays as it is, and so matches no FLOAT."""
+    with numpy.errstate(over="ignore", under="ignore"):
+        rounded = float(numpy.float32(value))
+    return rounded if rounded and math.isfinite(rounded) else float(value)
+
+
+def _convert_float(value: float) -> int | Decimal | float:
+    """Return an integer or a decimal if DuckDB casts that back to the DOUBLE `value`.
+
+    Those adapt to a FLOAT or BIGINT operand, whereas a DOUBLE would convert the operand.
+    """
+    if not math.isfinite(value) or abs(value) >= 2**63:
+        return value
+    if value.is_integer():
+        return int(value)
+    number = Decimal(str(value))
+    scale = -int(number.as_tuple().exponent)
+    is_short = scale <= _DOUBLE_SCALE_MAX and abs(number).scaleb(scale) < _DOUBLE_INTEGER_MAX
+    return number if is_short else value
 
 
 def is_parameter(value: Any) -> bool:
@@ -51,8 +94,11 @@ def is_parameter(value: Any) -> bool:
 
 def is_list_parameter(items: list[Any], operand_type: Any) -> bool:
     """Return whether `x IN $items` means `x IN (...)`. It ignores NULL, and converts no text."""
+    is_exact = isinstance(operand_type, types.Integer | types.DECIMAL)
     return (
         all(item is not None for item in items)
+        # The common scale of a list's decimals would change their casts to FLOAT or DOUBLE.
+        and (is_exact or not any(isinstance(item, Decimal) for item in items))
         and (
             isinstance(operand_type, types.NullType)
             or isinstance(items[0], str) == isinstance(operand_type, types.String)
@@ -88,4 +134,8 @@ def format_literal(value: Any) -> str:
     if isinstance(value, str):
         return quote_literal(value)
     text = parameter.value.strip('"')
+    if isinstance(value, Decimal) and "." in text and not parameter.type.startswith("DECIMAL(38"):
+        return text
+    if isinstance(value, float):
+        return text if "e" in text else f"{text}e0"
     return f"CAST('{text}' AS {parameter.type})"

@@ -29,6 +29,9 @@ COLUMNS = {
     "wide": pyarrow.array([CARD, CARD + 10, -CARD], pyarrow.decimal128(19, 0)),
     "rate": pyarrow.array(map(Decimal, ["0.000420", "0.3", "-7.5"]), pyarrow.decimal128(12, 6)),
     "ratio": [0.1, 0.30000000000000004, 1e-300],
+    "weight": pyarrow.array([0.1, 2.3, 0.5], pyarrow.float32()),
+    "price": [1.005, 0.285, 0.1 + 0.2 - 0.3],
+    "serial": [2**53, 2**53 + 1, 0],
     "flag": [True, False, None],
     "iban": ["007", "it's, $1 :x \\", "7"],
     "day": [datetime.date(2026, 1, index) for index in (1, 2, 3)],
@@ -92,6 +95,11 @@ def select_ids(connection, columns, condition):
         ("score", list(numpy.array([7.5, 8.0], "float32")), [1]),
         ("score", [8, numpy.float32(7.5)], [1]),
         ("card", [CARD, 2.5], [0]),
+        ("weight", [0.1, 2.3], [0, 1]),
+        ("weight", [0.1, 0.30000000000000004, 7], [0]),
+        ("ratio", [0.1, 1e18, 0.30000000000000004], [0, 1]),
+        ("serial", [float(2**53)], [0]),
+        ("serial", [float(2**53), 0.30000000000000004], [0]),
         ("card", [numpy.int64(CARD + 1)], [1]),
         ("payment_id", [uuid.UUID(UUIDS[2])], [2]),
     ],
@@ -127,6 +135,14 @@ def test_other_forms_of_in(connection, columns):
     for condition, expected_ids in [
         (sqlalchemy.tuple_(columns.score, columns.booked_at).in_(pairs), [1]),
         (columns.flag.not_in([True]), [1]),
+        (columns.weight.not_in([0.1]), [1, 2]),
+        (func.abs(columns.weight).in_([0.1, 2.3] * 20), [0, 1]),
+        (sqlalchemy.column("weight", sqlalchemy.Float).in_([2.3]), [1]),
+        (sqlalchemy.tuple_(columns.weight, columns.id).in_([(0.1, 0), (2.3, 1)]), [0, 1]),
+        (sqlalchemy.tuple_(columns.weight, columns.id).in_([(0.1, 0), (0.1 + 0.2, 1)]), [0]),
+        (sqlalchemy.tuple_(columns.weight, columns.id).in_([(ROWS[1]["weight"], 1)]), [1]),
+        (sqlalchemy.tuple_(columns.weight, columns.id).in_([(ROWS[0]["weight"], 0)]), [0]),
+        (func.date(columns.booked_at).in_(["2026-01-02"] * 33), [0, 1, 2]),
         (columns.seen_at.not_in([ROWS[0]["seen_at"]]), [1]),
         (columns.seen_at.not_in([]), [0, 1, 2]),
         (columns.score.not_in([7, None]), []),
@@ -135,6 +151,22 @@ def test_other_forms_of_in(connection, columns):
         (sqlalchemy.type_coerce(columns.iban, Trimmed).in_([" 7", " 007"]), [0, 2]),
     ]:
         assert select_ids(connection, columns, condition) == expected_ids
+
+
+@pytest.mark.parametrize("items", [[7], ["7"], [7, None], [7] * 300])
+def test_in_list_can_be_repeated_in_group_by(connection, columns, items):
+    for selected_items in (items, [8]):  # The second statement is compiled from the cache.
+        statement = select(func.count(), columns.score.in_(selected_items))
+        counts = connection.scalars(statement.group_by(columns.score.in_(selected_items)))
+        assert sorted(counts) == [1, 2]
+
+
+@pytest.mark.parametrize(("list_count", "item_count"), [(9, 30), (300, 1), (3, 9000)])
+def test_in_lists_may_exceed_the_parameter_limits(connection, columns, list_count, item_count):
+    starts = range(2, 2 + list_count * item_count, item_count)
+    lists = [func.abs(columns.id).in_(range(i, i + item_count)) for i in reversed(starts)]
+    condition = sqlalchemy.or_(*lists, columns.score == 7)
+    assert select_ids(connection, columns, condition) == [0, 2]
 
 
 @pytest.mark.parametrize("repeat_count", [1, 300])
@@ -160,15 +192,44 @@ def test_floor_division_is_exact(connection, columns, name, divisor, is_typed):
     assert quotients.all() == [Fraction(row[name]) // Fraction(divisor) for row in ROWS]
 
 
-@pytest.mark.parametrize("name", ["card", "unsigned", "wide", "rate", "ratio"])
+def test_floor_division_of_a_double_has_no_remainder_error(connection, columns):
+    quotient = columns.score / 1
+    for dividend in (quotient, func.abs(quotient), func.coalesce(None, quotient)):
+        statement = select(dividend // Decimal("0.1")).where(columns.id < 2).order_by(columns.id)
+        assert connection.scalars(statement).all() == [70, 80]
+    total = select(func.sum(columns.score) // 3, func.avg(columns.id) // Decimal("0.1"))
+    assert connection.execute(total).one() == (2, 10)
+
+
+@pytest.mark.parametrize("name", ["card", "unsigned", "wide", "rate", "flag"])
 def test_cast_to_numeric_keeps_every_digit(connection, columns, name):
     statement = select(cast(columns[name], Numeric)).order_by(columns.id)
     assert connection.scalars(statement).all() == [row[name] for row in ROWS]
 
 
-def test_cast_of_text_to_numeric_needs_a_scale(connection, columns):
-    with pytest.raises(sqlalchemy.exc.CompileError, match="precision and a scale"):
-        connection.execute(select(cast(columns.iban, Numeric)))
+def test_cast_of_a_double_or_text_to_numeric_is_a_decimal(connection, columns):
+    for operand, expected in [
+        (columns.ratio, "0.30000000000000004"),
+        (columns.weight, "2.3"),
+        (columns.score / 80, "0.1"),
+        (func.abs(columns.price), "0.285"),
+        (func.abs(columns.rate), "0.3"),
+        ("1.00042", "1.00042"),
+    ]:
+        statement = select(cast(operand, Numeric)).where(columns.id == 1)
+        assert connection.scalar(statement) == Decimal(expected)
+    quotient = select(columns.score / 80).where(columns.id == 1).subquery().c[0]
+    assert connection.scalar(select(cast(quotient, Numeric))) == Decimal("0.1")
+    statement = select(func.round(cast(columns.price, Numeric), 2)).order_by(columns.id)
+    assert connection.scalars(statement).all() == [Decimal("1.01"), Decimal("0.29"), 0]
+    statement = select(func.sum(cast(columns.weight, Numeric)), cast(func.avg(columns.id), Numeric))
+    assert connection.execute(statement).one() == (Decimal("2.9"), 1)
+
+
+def test_cast_to_numeric_that_would_round_is_refused(connection, columns):
+    for operand in (columns.ratio, "0." + "1" * 30, sqlalchemy.column("price", Numeric(9, 3))):
+        with pytest.raises(sqlalchemy.exc.DBAPIError):
+            connection.execute(select(cast(operand, Numeric), columns.id))
     statement = select(cast(columns.iban, Numeric(9, 4))).where(columns.id == 0)
     assert connection.scalar(statement) == 7
 

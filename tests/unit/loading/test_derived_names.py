@@ -29,6 +29,17 @@ def test_ambiguous_name_is_refused(derive):
         convert(CSV, derive=derive)
 
 
+@pytest.mark.parametrize(
+    ("data", "name", "source_name"),
+    [
+        (pa.table({"Order Date": ["x"]}), "order_date", "Order Date"),
+        (b"Fee\n1\n", "Fee (%)", "fee"),
+    ],
+)
+def test_other_name_than_the_sources_own_adds_a_column(data, name, source_name):
+    assert list(convert(data, derive={name: f'"{source_name}"'})) == [source_name, name]
+
+
 def test_new_names_have_no_outer_spaces():
     assert list(convert(CSV, rename={"id ": " key"}, derive={"n ": "1"})) == ["key", "card_no", "n"]
 

@@ -9,7 +9,7 @@ from consentry.model.errors import InvalidRequestError
 from tests.unit.loading.conversion import convert
 
 LEAF_TEXTS = {
-    "INTEGER": ["7", "3000000000", "1.5", "abc", "N/A", "1,234,567", "007", ""],
+    "INTEGER": ["7", "3000000000", "1.5", "abc", "N/A", "1,234,567", "007", "", "1 000", "(5)"],
     "UINTEGER": ["-1"],
     "DECIMAL(6,2)": ["12.5", "12345.67", "1.555", "1,234.50", "$3.50", "1.500"],
     "DOUBLE": ["0.1", "1e+400", "1e-400", "nan"],
@@ -23,7 +23,7 @@ LEAF_TEXTS = {
     "TIME": ["9:05 PM", "25:00"],
     "TIMETZ": ["10:00:00+00", "10:00:00+02"],
     "INTERVAL": ["1.5 years", "1.9 years", "soon"],
-    "BLOB": ["abc", "é"],
+    "BLOB": ["abc", "é", " a ", ""],
     "UNION(i INTEGER)": ["abc"],
 }
 CASES = [(sql_type, text, {}) for sql_type, texts in LEAF_TEXTS.items() for text in texts] + [
@@ -94,6 +94,22 @@ def test_nested_json_number_is_converted_like_a_column(number, sql_type, options
         (r'[{"a": "\n"}, {"b": "x"}]', "STRUCT(a VARCHAR)[]"),
         ("[[1, 2], [3]]", "INTEGER[2][]"),
         ("[0.12345678901234567890123]", "JSON[]"),
+        ("[1e-400]", "JSON[]"),
+        (
+            '{"a": [0.12345678901234567890123], "b": 0.12345678901234567890123}',
+            "STRUCT(a JSON[], b VARCHAR)",
+        ),
+        ("[840 978]", "INTEGER[]"),
+        ("[840 978.5]", "DOUBLE[]"),
+        ('["1 000", 840 978]', "INTEGER[]"),
+        ('["[840 978]"]', "INTEGER[][]"),
+        ("{a: [276 250 380]}", "STRUCT(a BIGINT[])"),
+        ("[(5), 3]", "INTEGER[]"),
+        ('["1,500", 2.5]', "DOUBLE[]"),
+        ('["$1,500", 2.5]', "DOUBLE[]"),
+        ('{"a": 1, "a": 2}', "MAP(VARCHAR, INTEGER)"),
+        ('{"a": 1.5}', "MAP(VARCHAR, INTEGER)"),
+        ('{"a": [0.12345678901234567890123]}', "MAP(VARCHAR, VARCHAR)"),
         ("[[1], 2]", "INTEGER[][]"),
         ("{x=1}", "MAP(INTEGER, INTEGER)"),
         ("[{a=1, a=2}]", "MAP(VARCHAR, INTEGER)[]"),
@@ -127,6 +143,9 @@ def test_text_that_a_cast_would_change_is_refused(text, sql_type):
         (r'{"a": "\n", "b": 1.10}', "STRUCT(a VARCHAR, b DOUBLE)", {"a": "\n", "b": 1.1}),
         (r'["a\nb", 1.10]', "VARCHAR[]", ["a\nb", "1.10"]),
         ('[1.25, "2.5"]', "DOUBLE[]", [1.25, 2.5]),
+        ('["1,500", "2.5", 3.5]', "DOUBLE[]", [1500.0, 2.5, 3.5]),
+        (r'["1\u00a0000", 2]', "BIGINT[]", [1000, 2]),
+        ('[" a ", "", b , null]', "BLOB[]", [b" a ", b"", b"b", None]),
     ],
 )
 def test_well_formed_text_is_loaded(text, sql_type, expected):
@@ -150,6 +169,42 @@ def test_column_of_the_json_type_is_exact_or_refused(text, sql_type, expected):
     data = pa.table({"v": pa.array([text], pa.json_())})
     actual = load_value(data, sql_type, "v::VARCHAR", decimal_separator=",")
     assert actual == (("VARCHAR", [expected]) if expected else InvalidRequestError)
+
+
+@pytest.mark.parametrize(
+    ("text", "sql_type", "extraction", "expected"),
+    [
+        ("[0.10000000149011612]", "FLOAT[]", "v[1]", "0.1"),
+        ("[0.123456789]", "FLOAT[]", "v[1]", "0.12345679"),
+        ("[0.10000000000000001]", "DOUBLE[]", "v[1]", "0.1"),
+        ('[" a ", ""]', "ENUM(' a ', 'a', '')[]", "v[1] || '|' || v[2]", " a |"),
+        ('[{"p": 0.3333333333333333}]', "JSON[]", "v[1]", '{"p":0.3333333333333333}'),
+        ("[0.123456789012345, 1700000000000000001]", "JSON[]", "v[2]", "1700000000000000001"),
+        (
+            '{"a": [1], "b": 1.00000000000000000001}',
+            "STRUCT(a JSON[], b VARCHAR)",
+            "v.b",
+            "1.00000000000000000001",
+        ),
+        ('{"a": 1, "b=c": null}', "MAP(VARCHAR, INTEGER)", "v", "{a=1, 'b=c'=NULL}"),
+        ('{"a": 1.10, "b": "x"}', "MAP(VARCHAR, VARCHAR)", "v", "{a=1.10, b=x}"),
+        ('{"a": {"b": 1}}', "MAP(VARCHAR, VARCHAR)", "v['a']", '{"b":1}'),
+        ('[{"m": {"1": 1.500}}]', "STRUCT(m MAP(INTEGER, DOUBLE))[]", "v[1].m", "{1=1.5}"),
+        ('{"j": "123", "n": 1}', "STRUCT(j JSON, n INTEGER)", "v.j", '"123"'),
+        ('{"j": "abc", "n": 1}', "STRUCT(j JSON, n INTEGER)", "v.j", '"abc"'),
+        ('{"j": 123, "n": 1}', "STRUCT(j JSON, n INTEGER)", "v.j", "123"),
+        ('{"a": "123", "b": 1}', "MAP(VARCHAR, JSON)", "v['a'] || v['b']", '"123"1'),
+    ],
+)
+def test_json_is_loaded_from_each_text_source(text, sql_type, extraction, expected, tmp_path):
+    csv = ('id,v\n1,"' + text.replace('"', '""') + '"\n').encode()
+    for data in (create_json_lines(tmp_path, text), csv, pa.table({"v": [text]})):
+        assert load_value(data, sql_type, f"({extraction})::VARCHAR") == ("VARCHAR", [expected])
+
+
+def test_blob_column_keeps_its_spaces_and_an_empty_cell_is_null():
+    actual = convert(b'id,v\n1," a "\n2,\n3,NA\n', schema={"v": "BLOB"}, null_values=["NA"])
+    assert actual["v"] == ("BLOB", [" a ", None, None])
 
 
 def test_deeply_nested_struct_is_loaded():

@@ -43,16 +43,19 @@ class ColumnNames:
     def _resolve_derived_name(self, name: str) -> str:
         if _find_equal(name, self.names, str.lower):
             return name
-        if not self._list_indexes("derive", name):
-            return name.strip()
-        index = self.find_index("derive", name)
-        spellings = {item.strip().lower() for item in (self.names[index], self.header_cells[index])}
-        if name.strip().lower() in spellings:
-            return self.names[index]
-        raise InvalidRequestError(
-            f"derive: {name!r} differs from the column {self.names[index]!r} only in punctuation. "
-            "Use that name to replace the column, or rename either to keep both"
-        )
+        indexes = self._list_indexes("derive", name)
+        for index in indexes:
+            spellings = (self.names[index], self.header_cells[index])
+            if name.strip().lower() in {item.strip().lower() for item in spellings}:
+                return self.names[self.find_index("derive", name)]
+        for index in indexes:
+            # If the header was normalized, `name` may be one more spelling of that column.
+            if self.names[index].strip().lower() != self.header_cells[index].strip().lower():
+                raise InvalidRequestError(
+                    f"derive: {name!r} differs from the column {self.names[index]!r} only in "
+                    "punctuation. Use that name to replace the column, or rename one of them"
+                )
+        return name.strip()
 
     def _list_indexes(self, parameter: str, name: str) -> list[int]:
         return (

@@ -15,6 +15,7 @@ from consentry.client.loading.exact_casts import (
 )
 from consentry.client.loading.nested_syntax import (
     QUOTE_MARKER,
+    format_text_type,
     get_child_types,
     mark_json_strings,
     mark_quoted_items,
@@ -30,10 +31,12 @@ from consentry.client.loading.text_column import (
     TextProfile,
     compute_profiles,
 )
-from consentry.client.loading.text_forms import clean_text
+from consentry.client.loading.text_forms import Form, classify_text, clean_text
 from consentry.model.sql import quote_identifier
 
 _EMPTY_PROFILE = TextProfile({}, False, False, False, {})
+# Without quotes, these may be several items, as in NumPy's `[840 978]`, or a tuple.
+_SEQUENCE_PATTERN = r"\d[\s\pZ]+\d|\("
 _Path = tuple[tuple[str, str], ...]  # The type id of each container, and the name of its child
 
 
@@ -84,14 +87,10 @@ class NestedColumn:
         self._options = source.text_options
         self._is_text = source_type.id == "varchar"
         self._value = self._items = self._strict_items = f"c{index}"
-        # The syntax of a map in text differs from that of a JSON object.
-        is_json_map = str(source_type) == "JSON" and "MAP(" in str(self._type)
-        split_items = split_json if is_json_map else split_text
-        self._mark_items = mark_json_strings if is_json_map else mark_quoted_items
         if self._is_text:
             self._value = clean_text(f"c{index}::VARCHAR", self._options)
             self._items, self._strict_items = (
-                _bind_value(self._value, "text", split_items("text", self._type, is_strict=flag))
+                _bind_value(self._value, "text", self._split_items("text", is_strict=flag))
                 for flag in (False, True)
             )
         self._amounts: dict[str, str] = {}  # By leaf name, SQL for a value without its currency
@@ -117,14 +116,43 @@ class NestedColumn:
         if expressions:
             sql = _bind_value(sql, "items", _rebuild_value("items", self._type, (), expressions))
         problem = (
-            f"does not have the structure of {self._type}, or has a quote or an escape that would "
-            "be lost. Write it as JSON, or declare another type in schema"
+            f"does not have the structure of {self._type}, or has a quote, an escape or digits of "
+            "a JSON item that would be lost. Write it as JSON, or declare another type in schema"
         )
         failures.insert(0, (f"{self._value} IS NOT NULL AND {self._strict_items} IS NULL", problem))
         sql = f"({sql})::{self._type}"
         return Conversion(str(self._type), sql, self._value, failures=tuple(failures))
 
+    def _split_items(self, text: str, *, is_strict: bool) -> str:
+        return self._choose_syntax(
+            text,
+            split_json(text, self._type, is_strict=is_strict),
+            split_text(text, self._type, is_strict=is_strict),
+        )
+
+    def _mark_items(self) -> str:
+        """Return SQL for the items, of which each that had quotes ends with `QUOTE_MARKER`."""
+        json_items = mark_json_strings("text", self._type)
+        items = self._choose_syntax("text", json_items, mark_quoted_items("text", self._type))
+        return _bind_value(self._value, "text", items)
+
+    def _choose_syntax(self, text: str, json_sql: str, text_sql: str) -> str:
+        """DuckDB's syntax reads JSON too, but no object as a map, or string as a JSON field."""
+        tests = []
+        if "MAP(" in str(self._type):
+            tests.append(f"TRY({text}::{format_text_type(self._type, keeps_json=False)}) IS NULL")
+        for path, leaf_type in _iter_leaves(self._type):
+            if str(leaf_type) == "JSON" and path[-1][0] in ("struct", "map"):
+                values = _list_values(mark_quoted_items(text, self._type), path)
+                is_quoted = f"lambda item: suffix(item, {QUOTE_MARKER})"
+                tests.append(f"list_contains(list_transform({values}, {is_quoted}), true)")
+        if not tests:
+            return text_sql
+        is_json = f"json_valid({text}) AND ({' OR '.join(tests)})"
+        return f"CASE WHEN {is_json} THEN {json_sql} ELSE {text_sql} END"
+
     def _iter_conversions(self, is_declared: bool) -> Iterator[tuple[_Leaf, Conversion]]:
+        self._check_unquoted_numbers()
         literal_leaves = self._find_literal_leaves()
         columns = {}
         for leaf in self._leaves:
@@ -132,7 +160,9 @@ class NestedColumn:
             if leaf in literal_leaves:
                 options = CsvOptions(decimal_separator=".", null_values=options.null_values)
             reject = partial(self._reject_item, leaf)
-            columns[leaf.name] = TextColumn(leaf.name, options, leaf.type, self._time_zone, reject)
+            columns[leaf.name] = TextColumn(
+                leaf.name, options, leaf.type, self._time_zone, reject, is_item=True
+            )
         leaves = [leaf for leaf in self._leaves if leaf.type.id in NUMBER_TYPE_IDS | DATE_TYPE_IDS]
         source = replace(self._source, view=self._format_leaf_view(self._items, leaves))
         profiles: dict[str, TextProfile] = {}
@@ -151,6 +181,29 @@ class NestedColumn:
             assert conversion is not None
             yield leaf, conversion
 
+    def _check_unquoted_numbers(self) -> None:
+        """Refuse an item without quotes that only a column's forms would read as one number."""
+        for leaf in self._leaves:
+            if not self._is_text or leaf.type.id not in NUMBER_TYPE_IDS:
+                continue
+            values = (_list_values(items, leaf.path) for items in (self._items, self._mark_items()))
+            is_sequence = (
+                f"regexp_matches(pair[1], '{_SEQUENCE_PATTERN}') "
+                f"AND suffix(pair[2], {QUOTE_MARKER}) IS NOT TRUE"
+            )
+            flags = f"list_transform(list_zip({', '.join(values)}), lambda pair: {is_sequence})"
+            condition = (
+                f"CASE WHEN regexp_matches({self._value}, '{_SEQUENCE_PATTERN}') "
+                f"THEN list_contains({flags}, true) END"
+            )
+            query = f"SELECT 1 FROM {self._source.view} WHERE {condition} LIMIT 1"
+            if self._connection.execute(query).fetchall():
+                problem = (
+                    "may be several numbers. Separate items with commas, and put a number that has "
+                    "spaces or parentheses in quotes"
+                )
+                self._reject(condition, _describe_item(leaf, problem))
+
     def _find_literal_leaves(self) -> list[_Leaf]:
         """Return the number leaves that have no item in quotes.
 
@@ -161,8 +214,9 @@ class NestedColumn:
             return []
         # Only a row with a digit in a quoted value can have a quoted number.
         pattern = r"""["''][^"'':\[{]*\d[^"'':\[{]*["'']\s*[,=\]})]"""
-        items = self._mark_items(self._value, self._type)
-        items = f"CASE WHEN regexp_matches({self._value}, '{pattern}') THEN {items} END"
+        items = (
+            f"CASE WHEN regexp_matches({self._value}, '{pattern}') THEN {self._mark_items()} END"
+        )
         tests = (f"bool_or(suffix({leaf.name}, {QUOTE_MARKER}))" for leaf in leaves)
         [has_quotes] = self._connection.execute(
             f"SELECT {', '.join(tests)} FROM {self._format_leaf_view(items, leaves)}"
@@ -171,11 +225,13 @@ class NestedColumn:
         if self._options.decimal_separator != ".":
             for leaf in quoted_leaves:
                 self._check_mixed_numbers(leaf)
+                if self._options.decimal_separator is None:
+                    self._check_quoted_separators(leaf)
         return [leaf for leaf in leaves if leaf not in quoted_leaves]
 
     def _check_mixed_numbers(self, leaf: _Leaf) -> None:
         """Refuse an unquoted 1.500 if the quoted numbers may make its point a group separator."""
-        items = self._mark_items(self._value, self._type)
+        items = self._mark_items()
         has_point = rf"regexp_full_match({leaf.name}, '[^\x01]*\.\d{{3}}')"
         has_comma = "true" if self._options.decimal_separator else f"contains({leaf.name}, ',')"
         [(is_mixed,)] = self._connection.execute(
@@ -188,6 +244,27 @@ class NestedColumn:
                 "Export all of them in one form, or set decimal_separator to '.'"
             )
             condition = self._format_leaf_test(leaf, has_point, items)
+            self._reject(condition, _describe_item(leaf, problem))
+
+    def _check_quoted_separators(self, leaf: _Leaf) -> None:
+        """Refuse a quoted 1,500 unless another quoted number shows the decimal separator."""
+        items = self._mark_items()
+        text = f"trim(nullif(rtrim({leaf.name}, {QUOTE_MARKER}), {leaf.name}))"
+        # Without a currency, which the conversion may remove
+        number = rf"regexp_replace({text}, '^\D*(\d.*\d)\D*$', '\1')"
+        form = classify_text("number", CsvOptions())
+        [(forms,)] = self._connection.execute(
+            f"SELECT list(DISTINCT {form}) "
+            f"FROM (SELECT {number} AS number FROM {self._format_leaf_view(items, [leaf])})"
+        ).fetchall()
+        decisive_forms = {Form.POINT, Form.EXPONENT, Form.COMMA, Form.POINT_GROUPS}
+        if Form.POINT_OR_COMMA in forms and decisive_forms.isdisjoint(forms):
+            problem = (
+                "is ambiguous: the separator may mark thousands or decimals. Set "
+                "decimal_separator to '.' or ','"
+            )
+            is_ambiguous = _bind_value(number, "number", f"{form} = {Form.POINT_OR_COMMA:d}")
+            condition = self._format_leaf_test(leaf, is_ambiguous, items)
             self._reject(condition, _describe_item(leaf, problem))
 
     def _format_leaf_view(self, items: str, leaves: list[_Leaf]) -> str:

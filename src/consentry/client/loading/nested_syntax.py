@@ -4,7 +4,7 @@ from typing import Any
 
 from duckdb.sqltypes import DuckDBPyType
 
-from consentry.client.loading.exact_casts import NESTED_TYPE_IDS
+from consentry.client.loading.exact_casts import NESTED_TYPE_IDS, format_digits_test
 from consentry.model.sql import quote_identifier, quote_literal
 
 QUOTE_MARKER = "chr(1)"  # Valid JSON cannot contain this character.
@@ -12,10 +12,8 @@ QUOTE_MARKER = "chr(1)"  # Valid JSON cannot contain this character.
 _JSON_STRING = r'"(?:[^"\\]|\\.)*"'
 _STRING = rf"(?:{_JSON_STRING}|'(?:[^'\\]|\\.)*')"
 _QUOTED_ESCAPE_PATTERN = r"""["']([^\\]|\\.)*\\[^\\"'/]"""
-# Beyond BIGINT, beyond the range of DOUBLE, or a fraction or exponent with over 15 digits
-_INEXACT_NUMBER_PATTERN = r"\d{19}|[eE][-+]?\d{3}|\d{16}[.eE]|" + "|".join(
-    rf"\d{{{count}}}\.\d{{{16 - count}}}" for count in range(1, 16)
-)
+_NUMBER_PATTERN = r"\d+(?:\.\d+)?(?:[eE][-+]?\d+)?"
+_LONG_NUMBER_PATTERN = r"[\d.]{16}|\d[eE][-+]?\d{3}"  # A DOUBLE keeps any other number.
 _UNQUOTED_DEPTH_MAX = 4  # Of the brackets within one item, such as a member that stays JSON text
 
 
@@ -24,11 +22,14 @@ def get_child_types(sql_type: DuckDBPyType) -> dict[str, DuckDBPyType]:
     return {name: child for name, child in children.items() if not isinstance(child, int)}
 
 
-def format_text_type(sql_type: DuckDBPyType) -> str:
-    """Return `sql_type` with VARCHAR in place of each leaf type other than JSON."""
+def format_text_type(sql_type: DuckDBPyType, *, keeps_json: bool = True) -> str:
+    """Return `sql_type` with VARCHAR in place of each leaf type, but JSON if `keeps_json`."""
     if sql_type.id not in NESTED_TYPE_IDS:
-        return str(sql_type) if sql_type.id == "varchar" else "VARCHAR"
-    types = {name: format_text_type(child) for name, child in get_child_types(sql_type).items()}
+        return str(sql_type) if sql_type.id == "varchar" and keeps_json else "VARCHAR"
+    types = {
+        name: format_text_type(child, keeps_json=keeps_json)
+        for name, child in get_child_types(sql_type).items()
+    }
     if sql_type.id == "struct":
         return f"STRUCT({', '.join(f'{quote_identifier(n)} {t}' for n, t in types.items())})"
     if sql_type.id == "map":
@@ -66,34 +67,58 @@ def split_text(text: str, sql_type: DuckDBPyType, *, is_strict: bool) -> str:
     )
     sql = f"CASE WHEN NOT {has_escape} THEN {cast(text)} WHEN {is_kept} THEN {cast(text)} "
     sql += f"{json_cases} END"
-    if "JSON[]" in text_type:  # That cast parses and prints each item.
-        sql = f"CASE WHEN {_format_number_test(text)} THEN {sql} END"
+    if "JSON[" in text_type:  # That cast parses and prints each item.
+        sql = _require_all_digits(text, sql)
     return f"CASE WHEN {_format_quote_test(text, sql_type)} THEN {sql} END" if is_strict else sql
 
 
 def mark_quoted_items(text: str, sql_type: DuckDBPyType) -> str:
     """Like `split_text`, but each item that had quotes ends with `QUOTE_MARKER`."""
-    return f"TRY_CAST({_mark_strings(text)} AS {format_text_type(sql_type)})"
+    return f"TRY_CAST({_mark_strings(text)} AS {format_text_type(sql_type, keeps_json=False)})"
 
 
 def split_json(text: str, sql_type: DuckDBPyType, *, is_strict: bool) -> str:
-    """Like `split_text`, for JSON whose objects are maps. Its cast reads numbers as DOUBLE."""
+    """Like `split_text`, for JSON whose objects may be maps. Its cast reads numbers as DOUBLE."""
     text_type = format_text_type(sql_type)
-    if not is_strict:
-        return f"TRY_CAST(TRY_CAST({text} AS JSON) AS {text_type})"
-    return f"CASE WHEN {_format_number_test(text)} THEN TRY({text}::JSON::{text_type}) END"
+
+    def cast(value: str) -> str:
+        if is_strict:
+            return f"TRY({value}::JSON::{text_type})"
+        return f"TRY_CAST(TRY_CAST({value} AS JSON) AS {text_type})"
+
+    def keep_quotes(value: str) -> str:
+        return f"""regexp_replace({value}::VARCHAR, '[^"]', '', 'g')"""
+
+    # A number in quotes keeps its text, but an item that stays JSON would keep the quotes too.
+    plain, quoted = cast(text), cast(_quote_json_numbers(text))
+    return (
+        f"CASE WHEN {keep_quotes(plain)} = {keep_quotes(quoted)} THEN {quoted} "
+        f"ELSE {_require_all_digits(text, plain) if is_strict else plain} END"
+    )
 
 
 def mark_json_strings(text: str, sql_type: DuckDBPyType) -> str:
     """Like `split_json`, but each item that was a string ends with `QUOTE_MARKER`."""
     marked = rf"""replace({_mark_strings(text)}, '"' || {QUOTE_MARKER}, '\u0001"')"""
-    return split_json(marked, sql_type, is_strict=False)
+    text_type = format_text_type(sql_type, keeps_json=False)
+    return f"TRY_CAST(TRY_CAST({_quote_json_numbers(marked)} AS JSON) AS {text_type})"
 
 
-def _format_number_test(text: str) -> str:
-    """Return SQL for whether DuckDB's JSON parser keeps the value of each number in `text`."""
-    numbers = f"regexp_replace({text}, {quote_literal(_JSON_STRING)}, '', 'g')"
-    return f"NOT regexp_matches({numbers}, '{_INEXACT_NUMBER_PATTERN}')"
+def _require_all_digits(text: str, items: str) -> str:
+    """Return SQL for `items`, or NULL if DuckDB's JSON parser has rounded a number of `text`."""
+
+    def count_inexact_numbers(value: str) -> str:
+        is_kept = format_digits_test("number", "TRY(('[' || number || ']')::JSON[])[1]")
+        numbers = f"regexp_extract_all({value}, '{_NUMBER_PATTERN}')"
+        return f"len(list_filter({numbers}, lambda number: NOT {is_kept}))"
+
+    # A number that the parser has printed is exact, so any other one is still in the items.
+    is_exact = f"{count_inexact_numbers(text)} <= {count_inexact_numbers('parsed::VARCHAR')}"
+    return (
+        f"list_transform([{items}], lambda parsed: "
+        f"CASE WHEN NOT regexp_matches({text}, '{_LONG_NUMBER_PATTERN}') THEN parsed "
+        f"WHEN {is_exact} THEN parsed END)[1]"
+    )
 
 
 def _mark_strings(text: str) -> str:

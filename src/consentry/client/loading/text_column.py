@@ -112,7 +112,10 @@ class TextProfile:
 
 
 class TextColumn:
-    """`reject(condition, problem)` raises an error for the first row that meets `condition`."""
+    """`reject(condition, problem)` raises an error for the first row that meets `condition`.
+
+    `is_item`: the values are the leaves of a list, struct or map.
+    """
 
     def __init__(
         self,
@@ -121,12 +124,24 @@ class TextColumn:
         target_type: DuckDBPyType | None,
         time_zone: str | None,
         reject: Callable[[str, str], NoReturn],
+        *,
+        is_item: bool = False,
     ) -> None:
         if target_type is not None and target_type.id in NUMBER_TYPE_IDS:
             options = replace(options, date_format=None)
         self.name = column
         self.value = clean_text(column, options)
+        if target_type is not None and target_type.id == "blob":  # Spaces are bytes of the value.
+            is_empty_null = options.delimiter is not None and not is_item  # An empty CSV cell
+            null_values = [item for item in options.null_values if item] + [""] * is_empty_null
+            is_null = " OR ".join(f"{column} = {quote_literal(item)}" for item in null_values)
+            self.value = f"CASE WHEN NOT ({is_null or 'false'}) THEN {column} END"
+        elif target_type is not None and target_type.id == "enum" and is_item:
+            is_member = f"TRY_CAST({column} AS {target_type}) IS NOT NULL"
+            is_padded = f"{column} IS DISTINCT FROM nullif(trim({column}), '')"
+            self.value = f"if({is_member} AND {is_padded}, {column}, {self.value})"
         self.options = options
+        self._is_item = is_item
         self._target_type = target_type
         self._time_zone = time_zone
         self._reject = reject
@@ -269,14 +284,19 @@ class TextColumn:
                     # A spreadsheet writes a positive exponent for a number that it has rounded.
                     is_rounded = f"regexp_matches({number}, '[eE][+]?0*[1-9]')"
                     number = f"CASE WHEN {is_exact} AND NOT {is_rounded} THEN {number} END"
-            elif is_decimal:
-                is_integer = format_digits_test(number, f"TRY_CAST({cast} AS HUGEINT)")
-                # Equal text spares most numbers the patterns.
-                is_exact = f"if({cast}::VARCHAR = {self.value}, true, {is_exact} OR {is_integer})"
-                number = f"CASE WHEN {is_exact} THEN {number} END"
-            else:  # The cast gives infinity or zero for a number beyond the type's range.
+            else:
+                # The cast gives infinity or zero for a number beyond the type's range.
                 is_zero = f"{format_significant_digits(number)} = ''"
-                number = f"CASE WHEN if({cast} = 0, {is_zero}, isfinite({cast})) THEN {number} END"
+                is_valid = f"if({cast} = 0, {is_zero}, isfinite({cast}))"
+                if is_decimal:
+                    is_integer = format_digits_test(number, f"TRY_CAST({cast} AS HUGEINT)")
+                    is_exact = f"{is_exact} OR {is_integer}"
+                    if self._is_item:  # A fraction is text, as in a CSV file.
+                        is_fraction = f"regexp_matches({self.value}, '[.eE]')"
+                        is_exact = f"if({is_fraction}, {is_valid}, {is_exact})"
+                    # Equal text spares most numbers the patterns.
+                    is_valid = f"if({cast}::VARCHAR = {self.value}, true, {is_exact})"
+                number = f"CASE WHEN {is_valid} THEN {number} END"
         elif Form.EXPONENT in forms:
             sql_type = "DOUBLE"
             # The text must be that of a DOUBLE, printed with some number of digits.
