@@ -20,7 +20,7 @@ from consentry.model.errors import InvalidContractError
 from consentry.model.sql import quote_literal
 
 _DOUBLE_INTEGER_MAX = 2**53
-_DOUBLE_SCALE_MAX = 22  # Of the largest power of ten that a DOUBLE holds exactly
+_FLOAT_SCALE_MAX = 24  # Decimals of a float that becomes a DECIMAL: all 17 digits from 1e-8
 
 
 def convert_value(value: Any) -> Any:
@@ -70,7 +70,7 @@ def _round_to_float32(value: Any) -> float:
 
 
 def _convert_float(value: float) -> int | Decimal | float:
-    """Return an integer or a decimal if DuckDB casts that back to the DOUBLE `value`.
+    """Return an integer or a decimal with the digits of `value`, unless it is too large or small.
 
     Those adapt to a FLOAT or BIGINT operand, whereas a DOUBLE would convert the operand.
     """
@@ -79,9 +79,7 @@ def _convert_float(value: float) -> int | Decimal | float:
     if value.is_integer():
         return int(value)
     number = Decimal(str(value))
-    scale = -int(number.as_tuple().exponent)
-    is_short = scale <= _DOUBLE_SCALE_MAX and abs(number).scaleb(scale) < _DOUBLE_INTEGER_MAX
-    return number if is_short else value
+    return number if -int(number.as_tuple().exponent) <= _FLOAT_SCALE_MAX else value
 
 
 def is_parameter(value: Any) -> bool:
@@ -94,11 +92,13 @@ def is_parameter(value: Any) -> bool:
 
 def is_list_parameter(items: list[Any], operand_type: Any) -> bool:
     """Return whether `x IN $items` means `x IN (...)`. It ignores NULL, and converts no text."""
-    is_exact = isinstance(operand_type, types.Integer | types.DECIMAL)
+    is_decimal = isinstance(operand_type, types.Numeric) and not isinstance(
+        operand_type, types.Float
+    )
     return (
-        all(item is not None for item in items)
-        # The common scale of a list's decimals would change their casts to FLOAT or DOUBLE.
-        and (is_exact or not any(isinstance(item, Decimal) for item in items))
+        # With a list, DuckDB rounds decimals whose common type would exceed 38 digits.
+        not (is_decimal or any(isinstance(item, Decimal) for item in items))
+        and all(item is not None for item in items)
         and (
             isinstance(operand_type, types.NullType)
             or isinstance(items[0], str) == isinstance(operand_type, types.String)
@@ -134,8 +134,8 @@ def format_literal(value: Any) -> str:
     if isinstance(value, str):
         return quote_literal(value)
     text = parameter.value.strip('"')
-    if isinstance(value, Decimal) and "." in text and not parameter.type.startswith("DECIMAL(38"):
-        return text
+    if isinstance(value, Decimal) and "." in f"{value:f}" and len(f"{value:f}") <= 38:
+        return f"{value:f}"  # With an exponent or over 38 digits, the literal would be a DOUBLE.
     if isinstance(value, float):
         return text if "e" in text else f"{text}e0"
     return f"CAST('{text}' AS {parameter.type})"
