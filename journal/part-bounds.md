@@ -29,8 +29,10 @@ and earlier purges are covered too. The price: scans compute the bounds of those
   redo log's frame id. A checkpoint of 0.6.0 does not update it, so a rollback causes another vacuum at the next upgrade.
 - The first design replaced an archive manifest through `replaced_keys`. An empty node would then pull the old manifest first, need a
   deleted file, and never finish its recovery. A manifest is therefore replaced under its own key, which release 0.6.0 follows too.
-
-Not covered: the `.corrupt` copies of a damaged redo log that 0.6.0 has made, since they may be the only trace of lost records.
+- That marker was not enough. A short rollback writes no checkpoint, and the peers' redacted record replaces the original in the replay,
+  so the original stayed in its frame. Each start therefore also searches the redo log's intact frames.
+- The `.corrupt` copies of a damaged redo log may be the only trace of lost records, so they are redacted in place rather than deleted. Their
+  intact frames are encoded again, and every other block loses its digits. A search for the bounds' encoding would miss one that the damage has cut.
 
 ## Cost
 

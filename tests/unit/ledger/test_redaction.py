@@ -1,6 +1,7 @@
 """No file of a replica keeps the column bounds that release 0.6.0 has written."""
 
 import asyncio
+import shutil
 import subprocess
 from contextlib import contextmanager
 from unittest.mock import patch
@@ -38,7 +39,7 @@ def create_part_record(index):
 def disable_redaction():
     with (
         patch.object(store_module, "redact_record", lambda record: record),
-        patch.object(database, "redact_files", lambda *arguments: None),
+        patch.object(database, "redact_files", lambda *arguments: True),
         patch.object(schema, "has_redaction_marker", lambda connection: False),
     ):
         yield
@@ -99,6 +100,69 @@ def test_start_erases_the_bounds_that_the_previous_release_has_written(path, tmp
     assert has_card_number(written_path)
     expected = [] if location == "free_pages" else list(map(redact_record, records))
     assert run_with_store(written_path, read_parts) == expected
+
+
+def test_start_erases_bounds_from_a_frame_whose_row_a_later_frame_has_redacted(path, tmp_path):
+    """A node has received the redacted record from its peers while it was rolled back."""
+    record = create_part_record(0)
+
+    async def store_parts(store):
+        with patch.object(store_module, "redact_record", lambda record: record):
+            for item in (record, redact_record(record)):
+                store.store_records([item])
+                await store.commits.resolve_when_synced()
+        return copy_files(path, tmp_path / "killed")
+
+    async def read_part(store):
+        return store.get_record(record.key)
+
+    written_path = run_with_store(path, store_parts)
+    assert has_card_number(written_path)
+    assert run_with_store(written_path, read_part) == redact_record(record)
+    assert not has_card_number(written_path)
+
+
+@pytest.mark.parametrize("is_copied_by_previous_release", [False, True])
+def test_copy_of_a_corrupt_log_loses_its_bounds_and_keeps_its_other_records(
+    path, tmp_path, is_copied_by_previous_release
+):
+    async def store_parts(store):
+        for index in range(3):
+            records = [create_part_record(index * 100 + offset) for offset in range(30)]
+            store.store_records([*records, Record(f"other/{index}", b"value %d" % index, 0.0)])
+            await store.commits.resolve_when_synced()
+        return copy_files(path, tmp_path / "killed")
+
+    with disable_redaction():
+        written_path = run_with_store(path, store_parts)
+        log_path = written_path.with_name("ledger.db-redo0")
+        log_path.write_bytes(log_path.read_bytes().replace(b"value 1", b"damaged"))
+        if is_copied_by_previous_release:
+            database.open_database(written_path, 3).close()
+    assert has_card_number(written_path)
+    database.open_database(written_path, 3).close()
+    assert not has_card_number(written_path)
+    copy_path = log_path.with_suffix(".db-redo0.corrupt")
+    data = copy_path.read_bytes()
+    assert all(value in data for value in (b"value 0", b"damaged", b"value 2"))
+    database.open_database(written_path, 3).close()
+    assert copy_path.read_bytes() == data
+
+
+def test_start_on_a_full_disk_keeps_the_redo_log_and_redacts_at_the_next_start(path, caplog):
+    async def store_parts(store):
+        store.store_records([create_part_record(0)])
+
+    with disable_redaction():
+        run_with_store(path, store_parts)
+    log_path, usage = path.with_name("ledger.db-redo0"), shutil.disk_usage(path)
+    log_bytes = log_path.stat().st_size
+    with patch.object(shutil, "disk_usage", lambda path: usage._replace(free=3 << 20)):
+        database.open_database(path, 3).close()
+    assert log_path.stat().st_size == log_bytes > 0
+    assert "may keep values of purged rows" in caplog.text
+    database.open_database(path, 3).close()
+    assert not has_card_number(path)
 
 
 def test_later_starts_do_not_vacuum_again(path):

@@ -23,7 +23,7 @@ from consentry.ledger.storage.checksums import (
     verify_database,
 )
 from consentry.ledger.storage.rebuilding import repair_index, salvage_records
-from consentry.ledger.storage.redaction import redact_files
+from consentry.ledger.storage.redaction import CORRUPT_LOG_SUFFIX, redact_files
 from consentry.ledger.storage.redo_log import FILE_COUNT, FRAME_ID_LIMIT, Checkpoint, RedoLog
 from consentry.ledger.storage.schema import (
     REPLICA_ROW_KEY,
@@ -245,18 +245,20 @@ class FileDatabase:
             _logger.error("the redo log is corrupt, so this node has lost its latest records")
             self.set_initialized(False)
             for path in self._log_paths:
-                sync_paths([Path(shutil.copy(path, f"{path}.corrupt"))])
+                sync_paths([Path(shutil.copy(path, f"{path}{CORRUPT_LOG_SUFFIX}"))])
                 os.truncate(path, 0)
 
     def _redact_files(self, path: Path) -> None:
         try:
-            redact_files(self._writer, path, self._log_paths)
+            is_redacted = redact_files(self._writer, path, self._log_paths)
         except sqlite3.OperationalError as error:
             if error.sqlite_errorcode != sqlite3.SQLITE_FULL:
                 raise
+            is_redacted = False
+        if not is_redacted:
             _logger.error(
                 "%s may keep values of purged rows until the node starts with twice that file's "
-                "size of free disk space",
+                "size, plus 16 MiB, of free disk space",
                 path,
             )
 

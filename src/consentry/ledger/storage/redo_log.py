@@ -12,7 +12,8 @@ frame twice, in consecutive blocks, and replay uses the first intact copy.
 import sqlite3
 import struct
 import zlib
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Any
 
@@ -46,6 +47,27 @@ def encode_frame(frame_id: int, changes: list[Change]) -> tuple[bytes, int]:
     padding = bytes(-(_HEADER.size + len(payload)) % BLOCK_BYTES)
     frame = b"".join((_HEADER.pack(frame_id, len(payload), checksum), payload, padding))
     return frame, _get_next_frame_id(frame_id, checksum)
+
+
+def iter_extents(data: bytes) -> Iterator[tuple[bytes, int, list[Change] | None]]:
+    """Split the file `data` into intact frames, replayed or not, and the blocks outside them.
+
+    Yields the bytes, frame id and changes of each. Such a block has no changes, and the id 0.
+    """
+    offset = 0
+    while offset < len(data):
+        header = data[offset : offset + _HEADER.size].ljust(_HEADER.size, b"\0")
+        frame_id, size, checksum = _HEADER.unpack(header)
+        start, end = offset + _HEADER.size, offset + _HEADER.size + size
+        if size and end <= len(data) and zlib.crc32(data[start:end]) == checksum:
+            with suppress(msgspec.DecodeError):  # A record's value can imitate a frame.
+                changes = _decode_changes(data[start:end])
+                end += -end % BLOCK_BYTES
+                yield data[offset:end], frame_id, changes
+                offset = end
+                continue
+        yield data[offset : offset + BLOCK_BYTES], 0, None
+        offset += BLOCK_BYTES
 
 
 def list_first_frame_ids(files: Sequence[bytes]) -> list[int]:
