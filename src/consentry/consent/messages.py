@@ -75,6 +75,7 @@ class RequestApproval(Request[ApprovalReply], frozen=True):
     parent_slot: Annotated[int, Meta(ge=0)] | None = None  # Of a child's standing contract
     # For a standing contract: a Unix time through which the approver's tables must be complete
     window_end: int | None = None
+    is_scheduled: bool = False  # With `window_end`: the run also waits for the approver's quotas
 
 
 class WithdrawReview(Request[None], frozen=True):

@@ -50,6 +50,7 @@ class ApprovalCollector:
         self._changed = asyncio.Event()
         self.parent_slot: int | None = None  # Of the standing contract, if the run has one
         self.window_end: int | None = None  # See `RequestApproval`
+        self.is_scheduled = False  # Likewise
 
     @property
     def slot(self) -> int:
@@ -100,7 +101,12 @@ class ApprovalCollector:
         resources = self._resources
         random = resources.environment.random
         request = RequestApproval(
-            entry.signed, self._run.run_id, slot, self.parent_slot, self.window_end
+            entry.signed,
+            self._run.run_id,
+            slot,
+            self.parent_slot,
+            self.window_end,
+            self.is_scheduled,
         )
         retry_backoff = Backoff(random)
         poll_backoff = Backoff(random, 1.0, _POLL_INTERVAL_SECONDS_MAX)

@@ -272,6 +272,7 @@ class Driver:
         )
         collector.parent_slot = own_collector.parent_slot
         collector.window_end = get_window_end(entry.contract)
+        collector.is_scheduled = bool(entry.contract.parent and entry.contract.parent.is_scheduled)
         try:
             await wait_for_parties(resources, collector, self.progress, parent, run.run_id)
         finally:

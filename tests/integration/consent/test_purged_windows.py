@@ -5,14 +5,10 @@ from itertools import islice
 import pyarrow as pa
 import pytest
 
-from consentry import RefusedError
 from tests.support.alliances import TIMEOUT_SECONDS, create_policy, wait_until
 
 RULE = {"name": "all", "when": "true", "action": "approve", "allow_standing": True}
 OWNERS = ["bank_01", "bank_02"]
-PINS_BEFORE_QUOTA = pytest.mark.xfail(
-    strict=True, raises=RefusedError, reason="other owners pin a window that waits for a quota"
-)
 
 
 @pytest.fixture(scope="module")
@@ -23,9 +19,7 @@ def alliance(create_module_alliance):
     )
 
 
-@pytest.mark.parametrize(
-    "reason", ["complete_through", pytest.param("quota", marks=PINS_BEFORE_QUOTA)]
-)
+@pytest.mark.parametrize("reason", ["complete_through", "quota"])
 def test_waiting_window_reads_the_snapshot_after_a_purge(alliance, reason):
     first, second = (alliance.connect(owner, "admin") for owner in OWNERS)
     officer, name = alliance.connect("bank_02", "officer"), f"payments_{reason}"

@@ -31,6 +31,7 @@ GUARDED_ADDITIONS: dict[str, str] = {
     "struct consentry.tables.records.NewPart": "version 6 leaves such a part to retention",
     "struct consentry.tables.records.Contention": "version 6 ignores the value of a hint",
     "NORMAL request RequestApproval.window_end": "version 6 makes the window's own contract wait",
+    "NORMAL request RequestApproval.is_scheduled": "version 6 applies quotas to that contract",
     **{
         f"NORMAL {kind} {tag}": "a node of version 6 does not serve it, so the next one is called"
         for kind in ("request", "response")

@@ -271,6 +271,8 @@ class Approvals:
             end = request.window_end
             if end and (reason := self._children.find_window_wait(entry, end, current_tables)):
                 return reason
+            if request.is_scheduled and await self._awaits_quota(entry, request.run_id):
+                return "quota"
             return _create_approval(entry, 0, SlotRecord(request.run_id, {}), decision)
         slot, pin = await self._pin_run(entry, request, tables)
         if entry.contract.reuse and set(pin.snapshots.values()) <= {
@@ -295,6 +297,15 @@ class Approvals:
         if reason is None and is_approved and not entry.contract.is_parent:
             return self._quotas.delay_run(entry, request.run_id)
         return reason
+
+    async def _awaits_quota(self, parent: SignedContract, run_id: str) -> bool:
+        """Apply the quotas to a window of `parent` before any member pins a snapshot for it."""
+
+        async def is_pinned() -> bool:
+            return False
+
+        reason = await self._quotas.admit_run(parent, run_id, is_pinned)
+        return (reason or self._quotas.delay_run(parent, run_id)) is not None
 
     async def _is_pinned(
         self, entry: SignedContract, request: RequestApproval, assessment: Assessment

@@ -16,6 +16,7 @@ from consentry.wire.parameter_limits import ParameterLimits
 from tests.support.simulator.alliance.clients import call_any_node
 from tests.support.simulator.alliance.data import TABLES
 from tests.support.simulator.alliance.escrow_mutations import group_mutations
+from tests.support.simulator.alliance.quotas import apply_quota
 from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
 from tests.support.simulator.alliance.schedule import LIVENESS_SECONDS
 from tests.support.simulator.alliance.users import ANALYST, Analyst
@@ -168,16 +169,33 @@ async def purge_while_windows_wait(seed):
         storage.complete_through = None if seed % 3 else datetime.fromtimestamp(now + 100, UTC)
         await world.boot_all()
         await purge
-        page = await _call_requester(
-            workload,
-            lambda node: node.gateway.list_contract_runs(
-                ANALYST, first.status.contract_id, first.status.run_id, 100, 1.0
-            ),
-        )
-        analysts = [first.create_follower(status) for status in page.items]
-        await asyncio.gather(*(workload.follow_run(analyst, 1) for analyst in analysts))
-        states = [analyst.status.state for analyst in analysts]
-        world.require(states == ["ready"] * 2, "P4", f"the waiting windows are {states}")
+        await require_ready_windows(workload, first)
+
+
+async def purge_while_windows_wait_for_quota(seed):
+    limits = [{"max_proposals_per_hour": 1}, {"max_released_bytes_per_day": "1"}][seed % 2]
+    async with start_workload(seed) as workload:
+        await apply_quota(workload, OWNERS[1], **limits)
+        first = await _submit(workload, schedule=ScheduleDraft("5s", "5s"), max_runs=3)
+        await workload.follow_run(first, 1)
+        await asyncio.sleep(15)
+        await workload.purge_table(OWNER, TABLES[0])
+        await apply_quota(workload, OWNERS[1])
+        await require_ready_windows(workload, first)
+
+
+async def require_ready_windows(workload, first):
+    """Require that the two windows after the run of `first` are delivered."""
+    page = await _call_requester(
+        workload,
+        lambda node: node.gateway.list_contract_runs(
+            ANALYST, first.status.contract_id, first.status.run_id, 100, 1.0
+        ),
+    )
+    analysts = [first.create_follower(status) for status in page.items]
+    await asyncio.gather(*(workload.follow_run(analyst, 1) for analyst in analysts))
+    states = [analyst.status.state for analyst in analysts]
+    workload.world.require(states == ["ready"] * 2, "P4", f"the waiting windows are {states}")
 
 
 async def forge_children(seed):
@@ -234,6 +252,7 @@ STANDING_SCENARIOS = (
     refuse_parent_by_policy,
     wait_for_complete_tables,
     purge_while_windows_wait,
+    purge_while_windows_wait_for_quota,
     forge_children,
 )
 
@@ -281,6 +300,14 @@ MUTATIONS = {
         purge_while_windows_wait,
         window_pins_before_it_waits=[
             Edit("runs.driver:Driver._prepare_child", "await self._wait_for_parties(entry)", "pass")
+        ],
+    ),
+    **group_mutations(
+        purge_while_windows_wait_for_quota,
+        window_pins_before_its_quota=[
+            Edit(
+                "consent.approval.approvals:Approvals._approve_run", "request.is_scheduled", "False"
+            )
         ],
     ),
     **group_mutations(
