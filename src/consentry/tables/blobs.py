@@ -35,6 +35,7 @@ from consentry.tables.records import (
 )
 from consentry.tables.replica import (
     CHUNK_BYTES,
+    FULL_DISK_BYTES,
     BlobReplica,
     GetFreeBytes,
     LostBlobError,
@@ -52,7 +53,6 @@ FETCH_DELAY_SECONDS = 5.0
 _FETCH_DELAY_SECONDS_MAX = 300.0
 _STORE_TIMEOUT_SECONDS = 20.0
 _SPACE_TIMEOUT_SECONDS = 1.0
-_FULL_DISK_BYTES = 64 << 20  # Something other than parts has used up the reserve
 _TRANSFER_RATE_MIN_BYTES_PER_SECOND = 1 << 20
 _BATCH_SIZE = 500
 _MISSED_DELETION_INTERVAL_SECONDS = 20.0
@@ -123,16 +123,23 @@ class ReplicatedBlobStore:
             pass
 
     @contextlib.asynccontextmanager
-    async def reserve_space(self, byte_count: int) -> AsyncIterator[None]:
-        """Like `check_space`. This node's other checks count `byte_count` until the body ends."""
+    async def reserve_space(
+        self, byte_count: int, *, is_temporary: bool = False
+    ) -> AsyncIterator[None]:
+        """Like `check_space`. This node's other checks count `byte_count` until the body ends.
+
+        A temporary copy may use half of the reserve, since loads can fill a disk up to it.
+        """
+        reserve_bytes = DISK_RESERVE_BYTES // 2 if is_temporary else DISK_RESERVE_BYTES
         self._reserved_bytes += byte_count
         try:
-            await self._verify_free_bytes(self._reserved_bytes, byte_count <= CHUNK_BYTES)
+            is_small = byte_count <= CHUNK_BYTES
+            await self._verify_free_bytes(self._reserved_bytes, reserve_bytes, is_small)
             yield
         finally:
             self._reserved_bytes -= byte_count
 
-    async def _verify_free_bytes(self, byte_count: int, is_small: bool) -> None:
+    async def _verify_free_bytes(self, byte_count: int, reserve_bytes: int, is_small: bool) -> None:
         """A small write continues without a minority whose disks are full, as if it were down."""
         free_bytes: dict[NodeId, int] = {}
 
@@ -148,14 +155,16 @@ class ReplicatedBlobStore:
         await gather_or_cancel(
             read_free_bytes(node) for node in nodes if not self._transport.is_suspected(node)
         )
-        full_nodes = [node for node, count in free_bytes.items() if count < _FULL_DISK_BYTES]
+        full_nodes = [node for node, count in free_bytes.items() if count < FULL_DISK_BYTES]
         ignored_nodes = full_nodes if is_small and 2 * len(full_nodes) < len(nodes) else []
+        if self._environment.node in ignored_nodes:  # The client continues at another node.
+            raise UnavailableError(f"{self._environment.node} has no free disk space for the write")
         for node, count in free_bytes.items():
-            if count < DISK_RESERVE_BYTES + byte_count and node not in ignored_nodes:
+            if count < reserve_bytes + byte_count and node not in ignored_nodes:
                 raise InsufficientStorageError(
                     f"the change does not fit on node {node}: {count >> 20} MiB are free, it and "
                     f"concurrent ones need {byte_count >> 20} MiB, and the ledger reserves "
-                    f"{DISK_RESERVE_BYTES >> 20} MiB. Nothing was loaded or changed"
+                    f"{reserve_bytes >> 20} MiB. Nothing was loaded or changed"
                 )
 
     def is_removed(self, blob: Blob) -> bool:

@@ -321,7 +321,8 @@ class PartStore:
         **fields: Any,
     ) -> Upload:
         """`write_file` returns the checksum of its bytes from before it wrote them."""
-        async with self._blobs.reserve_space(estimated_bytes):
+        is_temporary = fields.get("is_temporary", False)
+        async with self._blobs.reserve_space(estimated_bytes, is_temporary=is_temporary):
             return await self._write_part(write_file, table, catalog_version, writer, fields)
 
     async def _write_part(

@@ -21,6 +21,7 @@ from consentry.transport.interface import Lane, Peer, Request, Transport
 from consentry.wire.storage import DISK_RESERVE_BYTES, Blob
 
 CHUNK_BYTES = 1 << 20
+FULL_DISK_BYTES = 64 << 20  # Below this, something other than parts has used up the reserve
 # A fingerprint does not reveal a media error, so a verification also expires with time. That bounds
 # how long a damaged result fails to decrypt. The readers of a part report its damage themselves.
 VERIFICATION_LIFETIME_SECONDS = 15 * 60
@@ -172,6 +173,7 @@ class BlobReplica:
         if request.data is None:
             await self.acquire(blob, peer.node, is_new_result=request.is_result)
         else:
+            await self._check_reserve(blob, blob.byte_count, request.is_result)
             await self._install(blob, self.files.write, request.data)
 
     async def _handle_read_chunk(self, peer: Peer, request: ReadBlobChunk) -> bytes:
@@ -247,13 +249,21 @@ class BlobReplica:
             await hedge(self._transport, peers, obtain_copy)
 
     async def _check_reserve(self, blob: Blob, remaining_bytes: int, is_new_result: bool) -> None:
-        """A part may use the reserve, and so may a small result, like the job that wrote it."""
-        if (
-            blob.byte_count > CHUNK_BYTES
-            and await self.run_io(self.files.get_free_bytes) < DISK_RESERVE_BYTES + remaining_bytes
-            and (is_new_result or await self._is_committed_result(blob.blob_id))
-        ):
-            raise DiskWriteError(f"{self._environment.node} has no free disk space for the result")
+        """A small result may use the reserve, like the job that wrote it.
+
+        So may a part, except on a full disk: small loads continue without that node.
+        """
+        is_large = blob.byte_count > CHUNK_BYTES
+        if is_new_result and not is_large:
+            return
+        free_bytes, node = await self.run_io(self.files.get_free_bytes), self._environment.node
+        if free_bytes >= DISK_RESERVE_BYTES + remaining_bytes:
+            return
+        if is_new_result or await self._is_committed_result(blob.blob_id):
+            if is_large:
+                raise DiskWriteError(f"{node} has no free disk space for the result")
+        elif free_bytes < FULL_DISK_BYTES:
+            raise UnavailableError(f"{node} has no free disk space for part {blob.blob_id}")
 
     async def _download(self, blob: Blob, node: NodeId, is_new_result: bool) -> None:
         temporary_path = self.files.create_temporary_path()

@@ -5,6 +5,7 @@ written again from its range of the merged one. No pin therefore has to be track
 """
 
 import asyncio
+import logging
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
@@ -41,6 +42,8 @@ COPY_AGE_SECONDS_MAX = 86400.0
 _REPLACED_MERGE_HOURS = 24
 _BATCH_SIZE = 100
 _READ_ATTEMPT_COUNT = 3
+
+_logger = logging.getLogger(__name__)
 
 
 class PartRetirement:
@@ -281,7 +284,8 @@ class PartRetirement:
             )
         except StaleRequestError:
             raise NotFoundError(f"part {part.blob.blob_id} was purged") from None
-        except InsufficientStorageError as error:  # The run waits for space.
+        except InsufficientStorageError as error:
+            _logger.warning("a run waits for the space to restore a merged part: %s", error)
             raise UnavailableError(f"cannot restore a merged part: {error}") from None
         self._copies[part] = upload.part
         self._copy_use_times[upload.part.blob.blob_id] = self._environment.get_time()

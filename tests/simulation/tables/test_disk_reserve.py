@@ -13,6 +13,7 @@ from consentry.model.errors import (
     InsufficientStorageError,
     UnavailableError,
 )
+from tests.simulation.tables.test_long_histories import append_ids, delete_merged_parts
 from tests.support.simulator.table_cluster import ADMIN, iter_chunks
 
 DATA = bytes(3 << 20)
@@ -121,5 +122,39 @@ def test_small_write_ignores_only_a_minority_of_full_disks(
     async def run_scenario(machines):
         with pytest.raises(InsufficientStorageError) if is_refused else nullcontext():
             await machines[0].blobs.check_space(byte_count)
+
+    simulate(run_scenario, node_count=3)
+
+
+def test_small_loads_write_no_part_to_a_full_disk_until_it_has_space(simulate, monkeypatch):
+    free_mib, usage = [8192, 8192, 30], shutil.disk_usage("/")
+    monkeypatch.setattr(
+        shutil, "disk_usage", lambda path: usage._replace(free=free_mib[int(path.name)] << 20)
+    )
+
+    async def run_scenario(machines):
+        await append_ids(machines[0], range(3))
+        with pytest.raises(UnavailableError, match="no free disk space"):
+            await machines[2].upload({"id": [9]}, "transfers")
+        await asyncio.sleep(60)
+        assert machines[2].list_files() == []
+        free_mib[2] = 8192
+        await asyncio.sleep(600)
+        assert machines[2].list_files() == machines[0].list_files() != []
+
+    simulate(run_scenario, node_count=3)
+
+
+@pytest.mark.parametrize(("free_mib", "is_readable"), [(1000, True), (500, False)])
+def test_copy_for_a_pinned_run_may_use_half_of_the_reserve(
+    simulate, monkeypatch, free_mib, is_readable
+):
+    async def run_scenario(machines):
+        snapshot_ids = await append_ids(machines[0], range(20))
+        await delete_merged_parts(machines)
+        usage = shutil.disk_usage("/")._replace(free=free_mib << 20)
+        monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
+        with nullcontext() if is_readable else pytest.raises(UnavailableError, match="restore"):
+            assert await machines[0].read_values(snapshot_ids[2]) == [0, 1, 2]
 
     simulate(run_scenario, node_count=3)
