@@ -17,6 +17,7 @@ from consentry.tables.change_lock import ChangeLock
 from consentry.tables.contention import ContentionHints
 from consentry.tables.manifests import Manifest, decode_manifest, encode_manifest, resolve_snapshot
 from consentry.tables.records import (
+    DECLARED_PREFIX,
     EVENT_PREFIX,
     PURGE_GROUP,
     PURGE_PREFIX,
@@ -130,6 +131,14 @@ class VersionedCatalog:
     async def write_snapshot(self, snapshot: Snapshot, base: Snapshot | None = None) -> None:
         key, value = SNAPSHOT_PREFIX + snapshot.table.snapshot_id, encode_manifest(snapshot, base)
         await self._ledger.append([Record(key, value, snapshot.table.loaded_at)])
+
+    async def record_declaration(self, name: str) -> None:
+        """Record that table `name` has declared `complete_through`, which outlasts a drop."""
+        record = Record(DECLARED_PREFIX + name, b"", self._environment.get_time())
+        await self._ledger.append([record])
+
+    async def has_declaration(self, name: str) -> bool:
+        return bool(await self._ledger.read([DECLARED_PREFIX + name]))
 
     async def commit_change(
         self,

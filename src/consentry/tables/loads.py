@@ -14,7 +14,7 @@ from consentry.runtime.environment import Environment
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.layout import find_merge_start
 from consentry.tables.parts import PartStore, PartWriter
-from consentry.tables.records import Append, CatalogVersion, LoadSpan, Part, Snapshot, Upload
+from consentry.tables.records import EPOCH, Append, CatalogVersion, LoadSpan, Part, Snapshot, Upload
 from consentry.tables.removal import RowRemover
 from consentry.tables.retention import PartRetention
 from consentry.tables.staleness import check_expected_snapshot
@@ -23,6 +23,8 @@ from consentry.wire.storage import TableInfo
 LOAD_HISTORY_LENGTH_MAX = 500  # Every snapshot lists this many recent loads
 
 _MERGE_COUNT_MAX = 2
+# The end of the current day at UTC+14, given without an offset, is up to 38 hours ahead.
+_FUTURE_HOURS_MAX = 48
 
 
 class Load:
@@ -97,6 +99,9 @@ class Load:
             assert self._merged is not None
             parts[start : start + len(self._merged.merge_inputs)] = [self._merged.part]
             kept_count = min(start, kept_count)
+        complete_through = self._get_complete_through(previous)
+        if not (complete_through or previous) and await self._catalog.has_declaration(self._name):
+            complete_through = EPOCH  # A table without a time would count as complete.
         table = TableInfo(
             self._name,
             columns,
@@ -105,7 +110,7 @@ class Load:
             byte_count=sum(part.blob.byte_count for part in parts),
             loaded_at=self._environment.get_time(),
             loaded_by=user_name,
-            complete_through=self._get_complete_through(previous),
+            complete_through=complete_through,
         )
         is_upsert = base is not None and self._request.mode == "upsert"
         load = LoadSpan(snapshot_id, sum(part.row_count for part in self._new_parts), is_upsert)
@@ -184,7 +189,15 @@ class Load:
     def _get_complete_through(self, previous: Snapshot | None) -> datetime | None:
         declared = self._request.complete_through
         earlier = previous.table.complete_through if previous else None
-        if declared and earlier and declared < earlier:
+        time_max = self._environment.get_time() + _FUTURE_HOURS_MAX * 3600
+        if declared and declared.timestamp() > time_max:
+            raise InvalidRequestError(
+                f"complete_through={declared.isoformat()} is more than {_FUTURE_HOURS_MAX} hours "
+                f"ahead of the clock of node {self._environment.node}, so windows would run before "
+                "their rows are loaded. Nothing was loaded"
+            )
+        # Release 0.6.0 accepted a time beyond `time_max`, which any declaration corrects.
+        if declared and earlier and declared < earlier and earlier.timestamp() <= time_max:
             raise ConflictError(
                 f"complete_through={declared.isoformat()} is before {earlier.isoformat()}, which "
                 f"table {self._name!r} already has. Only undoing a load moves it back"

@@ -3,7 +3,6 @@
 import asyncio
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
-from datetime import UTC, datetime
 from functools import partial
 from itertools import dropwhile
 from typing import Any
@@ -41,7 +40,7 @@ from consentry.tables.purging import (
     is_table_name_known,
     record_purge,
 )
-from consentry.tables.records import CatalogVersion, Part, Snapshot, Upload
+from consentry.tables.records import EPOCH, CatalogVersion, Part, Snapshot, Upload
 from consentry.tables.removal import Removal, RowRemover
 from consentry.tables.retention import PartRetention
 from consentry.tables.retirement import PartRetirement
@@ -52,7 +51,6 @@ from consentry.wire.storage import TableInfo
 from consentry.workers.interface import Engine
 
 _TASK_MODULE = "tables.mutation_tasks"
-_EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
 # Receives the current version and the table's snapshot, and returns their successors.
 _Edit = Callable[[CatalogVersion, Snapshot], Awaitable[tuple[CatalogVersion, Snapshot]]]
@@ -425,7 +423,7 @@ def _revert_complete_through(
     """
     if (latest := current.table.complete_through) is None:
         return successor
-    earlier = (previous and previous.table.complete_through) or _EPOCH
+    earlier = (previous and previous.table.complete_through) or EPOCH
     return replace(successor, table=replace(successor.table, complete_through=min(earlier, latest)))
 
 

@@ -9,13 +9,14 @@
 | `retired/<blob>`  | `Retirement`; no later catalog version adds the part              |
 | `snapshot/<id>`   | `Snapshot` or `SnapshotDelta`                                     |
 | `catalog/<n>`     | `CatalogVersion`; decided, then appended; topic `catalog`         |
+| `declared/<name>` | Empty; a dropped table of that name had `complete_through`        |
 | `tick/<n>`        | `Tick`; decided at least an hour after tick n - 1                 |
 | `purge/<n>`       | Empty; open until the purge of catalog version n is complete      |
 | `contention/<id>` | `Contention`; empty in release 0.6.0                              |
 | `event/<change>`  | The `EventRecord` of a version; also its idempotency record       |
 """
 
-from datetime import datetime
+from datetime import UTC, datetime
 from typing import TypeVar
 
 from msgspec import Struct
@@ -32,6 +33,8 @@ ValueT = TypeVar("ValueT", bound="StoredValue")
 
 FORMAT_VERSION = 1
 DELTA_FORMAT_VERSION = 2
+# The `complete_through` of a table that has declared one, if no declaration applies to its rows
+EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
 
 BLOB_PREFIX = "blob/"
 BLOB_GROUP = "blobs"
@@ -42,6 +45,7 @@ NEW_PART_SUFFIX = "/new"
 NEW_PART_GROUP = "new_parts"
 RETIRED_PREFIX = "retired/"
 SNAPSHOT_PREFIX = "snapshot/"
+DECLARED_PREFIX = "declared/"
 TICK_PREFIX = "tick/"
 PURGE_PREFIX = "purge/"
 PURGE_GROUP = "purges"

@@ -301,6 +301,8 @@ class TableStore:
             if snapshot_ids.pop(name, None) != snapshot_id:
                 raise ConflictError(f"{snapshot_id=} is not the current snapshot of {name!r}")
             await check_expected_snapshot(self._catalog, current, name, expected_id)
+            if (await self._catalog.read_snapshot(snapshot_id)).table.complete_through:
+                await self._catalog.record_declaration(name)
             details = {"table": name, "snapshot_id": snapshot_id}
             event = EventRecord("table_drop", user.name, details)
             return replace(add_barrier(current, name), snapshot_ids=snapshot_ids, event=event)

@@ -2,12 +2,13 @@
 
 import asyncio
 import random
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
 import pytest
 
 from consentry.contracts.table_rules import LoadRequest
 from consentry.model.errors import ConflictError, InvalidRequestError, StaleRequestError
+from consentry.tables import loads
 from tests.simulation.tables.test_late_changes import ADMIN, NAME
 from tests.simulation.tables.test_long_histories import append_ids, delete_merged_parts
 from tests.simulation.tables.test_upkeep import delete_rows
@@ -159,6 +160,46 @@ def test_complete_through_moves_back_only_with_an_undo(simulate, mode):
         assert (await undo_load(machine, table)).complete_through == second
 
     simulate(run_scenario, node_count=1)
+
+
+@pytest.mark.parametrize("mode", ["append", "upsert", "replace"])
+def test_complete_through_far_in_the_future_is_refused(simulate, mode):
+    async def run_scenario(machines):
+        (machine,) = machines
+        now = datetime.fromtimestamp(machine.get_time(), UTC)
+        await load_rows(machine, {"id": [0]}, mode=mode, complete_through=now + timedelta(hours=39))
+        for time in (now + timedelta(hours=49), datetime(2072, 1, 1), datetime.max):
+            with pytest.raises(InvalidRequestError, match=r"complete_through=.* 48 hours ahead"):
+                await load_rows(machine, {"id": [1]}, mode=mode, complete_through=time)
+        assert await machine.read_values() == [0]
+
+    simulate(run_scenario, node_count=1)
+
+
+def test_load_corrects_a_stored_complete_through_far_in_the_future(simulate, monkeypatch):
+    async def run_scenario(machines):
+        (machine,) = machines
+        with monkeypatch.context() as patch:  # Like release 0.6.0
+            patch.setattr(loads, "_FUTURE_HOURS_MAX", 1 << 30)
+            await load_rows(machine, {"id": [0]}, complete_through=datetime(2072, 1, 1))
+        time = datetime(2026, 1, 1, tzinfo=UTC)
+        table = await load_rows(machine, {"id": [1]}, complete_through=time)
+        assert table.complete_through == time
+
+    simulate(run_scenario, node_count=1)
+
+
+@pytest.mark.parametrize("mode", ["append", "upsert", "replace"])
+def test_recreated_table_is_incomplete_if_the_dropped_one_had_a_time(simulate, mode):
+    time, epoch = (datetime(year, 1, 1, tzinfo=UTC) for year in (2026, 1970))
+
+    async def run_scenario(machines):
+        for declared, expected in [(None, None)] * 2 + [(time, time)] + [(None, epoch)] * 2:
+            table = await load_rows(machines[0], {"id": [0]}, mode=mode, complete_through=declared)
+            assert table.complete_through == expected
+            await machines[1].tables.drop_table(ADMIN, NAME, table.snapshot_id)
+
+    simulate(run_scenario, node_count=3)
 
 
 @pytest.mark.parametrize(
