@@ -6,7 +6,7 @@
 - **Cause:** `fnmatch` reads `**` as `*`. Following links gave a file two names. DuckDB ignores the type in Arrow's metadata. The conversion
   to UTC was unchecked.
 - **Fix:** `**` within a component is refused. A glob loads a linked directory once, unless the names state different partitions, and
-  ignores an unselected broken link that has a file's extension. Arrow reads `bool8` columns. The overflow is an `InvalidRequestError`.
+  ignores an unselected broken link that has a file's extension ([since undone](dotted_broken_link_omits_files.md)). Arrow reads `bool8` columns. The overflow is an `InvalidRequestError`.
 - **Cost:** A single file's `bool8`, which 0.6.0 loaded as `TINYINT`, is `BOOLEAN` too.
 - **Test:** `tests/unit/loading/test_equivalent_spellings.py`
 - **Failed attempts:** None.

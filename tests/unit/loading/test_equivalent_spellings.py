@@ -53,11 +53,21 @@ def test_partition_is_compared_by_value(tmp_path, column, agreeing_value, other_
 def test_glob_loads_a_linked_directory_once(tmp_path, pattern):
     write_files(tmp_path, {"2025/a.csv": "n\n1\n", "2026/a.csv": "n\n2\n"})
     (tmp_path / "latest").symlink_to("2026")
-    (tmp_path / "notes.txt").symlink_to("missing")
     assert convert(f"{tmp_path}/{pattern}")["n"][1] == ["1", "2"]
     (tmp_path / "year=2027").symlink_to("2026")
     with pytest.raises(InvalidRequestError, match="the same file"):
         convert(f"{tmp_path}/{pattern}")
+
+
+@pytest.mark.parametrize("pattern", ["*/*.csv", "**/*.csv"])
+@pytest.mark.parametrize("name", ["2026.Q2", "part_2.parquet", "notes.txt"])
+def test_glob_refuses_a_broken_link_that_may_be_a_directory(tmp_path, pattern, name):
+    write_files(tmp_path, {"2026.Q1/a.csv": "n\n1\n", "b.csv": "n\n2\n"})
+    (tmp_path / name).symlink_to("missing")
+    with pytest.raises(InvalidRequestError, match=f"{name} is a broken link"):
+        convert(f"{tmp_path}/{pattern}")
+    assert convert(f"{tmp_path}/*.csv")["n"][1] == ["2"]
+    assert convert(f"{tmp_path}/*.Q1/*.csv")["n"][1] == ["1"]
 
 
 @pytest.mark.parametrize("pattern", ["**.csv", "x**/a.csv"])

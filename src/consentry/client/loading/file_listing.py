@@ -115,11 +115,9 @@ def _iter_matches(
 def _is_broken_link(entry: _Entry) -> bool:
     """Its target may be a directory of matching files, on a volume that is not mounted.
 
-    A name with a file's extension, such as `notes.txt`, is not taken for a directory.
+    The name does not exclude that: `2026.Q2` and Spark's `part.parquet` are directories.
     """
-    path = PurePosixPath(entry.path)
-    has_extension = path.suffix[1:2].isalpha() and "=" not in path.name
-    return not entry.version and not has_extension and not os.path.exists(entry.path)
+    return not entry.version and not os.path.exists(entry.path)
 
 
 def _is_match(parts: Sequence[str], patterns: Sequence[str]) -> bool:
