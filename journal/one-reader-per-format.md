@@ -14,7 +14,7 @@ and the files of Delta and Iceberg tables skipped the checks of Parquet.
 | CSV frames | The node's task worker imports the client's reader | Repairing the second reader: it would need all rules for headers, footers and numbers. Refusing CSV over HTTP: the console has no other way. Moving `client/loading` to a lower layer: a large restructuring for one import |
 | Lake tables | Check each data file, and refuse | Reading the files directly: that repeats deletion vectors and column mappings. Refusing by schema alone: most tables with lists of structs or INT96 load exactly |
 | Digit-only lists | Refuse the comparison in a draft | Reading them as text: a frame would differ from a load of its file |
-| Numbers that print differently, such as `47 110 815` | `DECIMAL` in a frame, whose cast is not compared with text; the header `account::VARCHAR` keeps the text | Text: amounts such as `900.5` would sort as text again. A second column with the text: `SELECT *` and a template's hash would depend on the values. A flag per column: a format change. An option: four interfaces would each need it |
+| Numbers that print differently, such as `47 110 815` | `DECIMAL` in a frame, whose cast is not compared with text ([integers are never cast](bugs/set_operation_compares_printed_number.md)); the header `account::VARCHAR` keeps the text | Text: amounts such as `900.5` would sort as text again. A second column with the text: `SELECT *` and a template's hash would depend on the values. A flag per column: a format change. An option: four interfaces would each need it |
 
 Only the chosen options were built and measured.
 

@@ -1,5 +1,7 @@
 """A CSV frame loses no row and no spelling silently, whether the client or the node reads it."""
 
+import re
+
 import pytest
 
 from consentry import InvalidRequestError
@@ -26,14 +28,14 @@ def read_csv(tmp_path):
 )
 def test_number_that_prints_differently_is_no_integer(read_csv, value):
     sql_type, _ = read_csv(f"n;account\n1;{value}\n")["account"]
-    assert sql_type in ("DECIMAL(18,2)", "DOUBLE")
+    assert sql_type in ("DECIMAL(21,0)", "DECIMAL(18,2)", "DOUBLE")
 
 
 def test_only_formatted_integers_become_amounts(read_csv):
     assert read_csv("a,b,c\n47,7 000,1 000\n -48 ,,123456789012345678\n,2,\n") == {
         "a": ("BIGINT", ["47", "-48", None]),
-        "b": ("DECIMAL(18,2)", ["7000.00", None, "2.00"]),
-        "c": ("DECIMAL(38,2)", ["1000.00", "123456789012345678.00", None]),
+        "b": ("DECIMAL(21,0)", ["7000", None, "2"]),
+        "c": ("DECIMAL(21,0)", ["1000", "123456789012345678", None]),
     }
 
 
@@ -45,6 +47,27 @@ def test_header_declares_text(read_csv, value):
     assert read_csv(f"Account No.::VARCHAR\n{value}\n48\n") == expected
     expected["n"] = ("BIGINT", ["1", "2"])
     assert read_csv(f"n;account_no :: varchar\n1;{value}\n2;48\n") == expected
+
+
+@pytest.mark.parametrize("type_name", ["TEXT", "string"])
+def test_header_declares_text_with_an_alias(read_csv, type_name):
+    assert read_csv(f"account::{type_name}\n47 110\n") == {"account": ("VARCHAR", ["47 110"])}
+
+
+@pytest.mark.parametrize("header", ["account", "account::VARCHAR"])
+def test_spaces_around_a_cell_are_no_part_of_its_text(read_csv, header):
+    assert read_csv(f"{header}\n 47\n48 \n")["account"][1] == ["47", "48"]
+
+
+@pytest.mark.xfail(strict=True, reason="An upload has no warning for a skipped line")
+@pytest.mark.parametrize("template", ["Suspects of May\n\n{}", "{}\nEnd of the list\n"])
+def test_upload_skips_no_line_silently(tmp_path, template):
+    (path := tmp_path / "a.csv").write_text(template.format("name,amount\nAlice,100\nBob,200\n"))
+    try:
+        reply = convert_frame(str(path), str(tmp_path))
+    except InvalidRequestError as error:
+        reply = error
+    assert re.search("Suspects of May|End of the list", str(reply))
 
 
 @pytest.mark.parametrize("tail", ["Nordic Trade Ltd,\n", "End of the list\nCarol,\n"])

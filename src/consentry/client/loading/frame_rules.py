@@ -13,7 +13,7 @@ FRAME_OPTIONS_HINT = (
     "column's text, or attach the rows as Parquet"
 )
 
-_TEXT_HEADER_PATTERN = re.compile(r"(.+)::\s*VARCHAR", re.IGNORECASE | re.DOTALL)
+_TEXT_HEADER_PATTERN = re.compile(r"(.+)::\s*(?:VARCHAR|TEXT|STRING)", re.IGNORECASE | re.DOTALL)
 
 
 def check_frame_row_count(row_count: int) -> None:

@@ -51,6 +51,7 @@ from consentry.contracts.table_rules import UNDETERMINED_TYPE, check_column_name
 from consentry.ir.plan import Column
 from consentry.model.errors import InvalidRequestError
 from consentry.model.sql import quote_identifier, quote_literal
+from consentry.wire.attachments import FORMATTED_INTEGER_TYPE
 from consentry.wire.storage import TableInfo
 
 _UNNAMED_INDEX_PREFIX = "__index_level_"  # pandas exports an unnamed index under such a name.
@@ -128,7 +129,7 @@ class Projection:
             unite_columns(table.name, table.columns, stored)
 
     def widen_formatted_integers(self) -> None:
-        """Give an inferred BIGINT that is spelled as in `7 000` the type of an amount.
+        """Give an inferred BIGINT that is spelled as in `7 000` the type `FORMATTED_INTEGER_TYPE`.
 
         A remaining BIGINT prints as the file spells it. The planner relies on that when it accepts
         the comparison of a frame's `account::VARCHAR` with text.
@@ -141,14 +142,13 @@ class Projection:
         if not integers:
             return
         aggregates = ", ".join(
-            f"bool_or(TRY_CAST({item.value} AS BIGINT)::VARCHAR IS DISTINCT FROM {item.value}), "
-            f"max(length({item.value}))"
+            f"bool_or(TRY_CAST({item.value} AS BIGINT)::VARCHAR IS DISTINCT FROM {item.value})"
             for _, item in integers
         )
         [row] = self._connection.execute(f"SELECT {aggregates} FROM {self._source.view}").fetchall()
-        for (index, item), is_formatted, length in zip(integers, row[::2], row[1::2], strict=True):
+        for (index, item), is_formatted in zip(integers, row, strict=True):
             if is_formatted:
-                sql_type = f"DECIMAL({18 if length <= 16 else 38},2)"
+                sql_type = FORMATTED_INTEGER_TYPE
                 sql = f"({item.sql})::{sql_type}"
                 self._outputs[index].conversion = replace(item, type=sql_type, sql=sql)
                 self.columns[index] = Column(self.columns[index].name, sql_type)

@@ -1,11 +1,12 @@
 """Refuses a comparison that converts a text column to match an attachment's numbers.
 
 A list of digit-only accounts is inferred as numbers, so 47110815 would also match '0047110815'.
-Only a frame's integers print as its CSV file spells them, so no other number's text is compared.
+Only a frame's BIGINT prints as its CSV file spells it. So `FORMATTED_INTEGER_TYPE` is never
+converted to text, and the text of a number with a fraction is only concatenated with a text column.
 """
 
 import re
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from itertools import permutations
 from typing import Literal, NamedTuple, NoReturn
 
@@ -31,10 +32,22 @@ from consentry.ir.relations import (
 )
 from consentry.model.errors import InvalidContractError
 from consentry.planner.frontend.requests import AnalyzedQuery
+from consentry.wire.attachments import FORMATTED_INTEGER_TYPE
 
 _IMPLICIT_CAST = "__implicit_text_cast"
+_PRINTING_CAST = "__printing_cast"
+_CONCATENATING_FUNCTIONS = frozenset(
+    ("||", "concat", "concat_ws", "format", "printf", "row", "struct_pack", "json_object")
+)
+# These convert their operands to text without a cast in the plan. So do those that return JSON.
+_PRINTING_FUNCTIONS = frozenset(
+    ("concat", "list_aggr", "list_aggregate", "array_aggr", "array_aggregate", "aggregate")
+)
+_PRINTING_BODY_PATTERN = re.compile(f'{_PRINTING_CAST}|"concat"|"to_json"')  # Of a lambda
 _TEXT_PATTERN = re.compile("VARCHAR|JSON")
 _TEXT_TYPE_PATTERN = re.compile(rb"\b(N?VARCHAR|TEXT|STRING|(BP|N)?CHAR|CHARACTER)\b", re.I)
+_BOUND_FRACTION_PATTERN = re.compile("'(DECIMAL|FLOAT|DOUBLE)'")
+_INEXACT_TEXT_PATTERN = re.compile(r"\b(DECIMAL|FLOAT|DOUBLE)\b")
 _FRACTION_PATTERN = re.compile(r"\b(DECIMAL\(\d+, ?[1-9]|FLOAT\b|DOUBLE\b)")
 _NUMBER_PATTERN = re.compile(r"\b(U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DECIMAL|FLOAT|DOUBLE)\b")
 
@@ -64,20 +77,29 @@ def check_attached_numbers(query: AnalyzedQuery) -> None:
     }
     if not numbers:
         return
-    fraction_names = {name for name, item in numbers.items() if _FRACTION_PATTERN.search(item)}
     sql = bound.form.sql.encode()
     cast_ids = [id(node) for node in bound.plan_nodes if _is_implicit_cast(node, sql)]
-    if not cast_ids and not any(map(_is_fraction_cast, bound.plan_nodes)):
+    printing_ids = [id(node) for node in bound.plan_nodes if _is_fraction_cast(node)]
+    inexact_names = [name for name, item in numbers.items() if _has_inexact_text(item)]
+    if not cast_ids and not inexact_names:
         return
+    marks = dict.fromkeys(printing_ids, _mark_printing_cast)
     try:
-        plan = replace_nodes(bound.plan, dict.fromkeys(cast_ids, _mark_implicit_cast))
+        plan = replace_nodes(bound.plan, marks | dict.fromkeys(cast_ids, _mark_implicit_cast))
         root = convert_plan(plan, bound.tables)
     except UnsupportedError:
-        if not cast_ids:
-            return
-        name = " or ".join(numbers)
-        _refuse_comparison(query.name, "of a column", name, not fraction_names)
-    _Tracer(query.name, fraction_names).trace_relations(root)
+        if cast_ids:
+            _refuse_comparison(query.name, "of a column", " or ".join(numbers), not inexact_names)
+        for name in inexact_names if printing_ids else ():
+            if numbers[name] == FORMATTED_INTEGER_TYPE:
+                _refuse_formatted_integer(query.name, name)
+        return
+    _Tracer(query.name, numbers).trace_relations(root)
+
+
+def _has_inexact_text(sql_type: str) -> bool:
+    """Return whether an attached `sql_type` may print differently from its CSV file's text."""
+    return sql_type == FORMATTED_INTEGER_TYPE or _FRACTION_PATTERN.search(sql_type) is not None
 
 
 def _is_cast(node: Json) -> bool:
@@ -85,10 +107,14 @@ def _is_cast(node: Json) -> bool:
 
 
 def _is_fraction_cast(node: Json) -> bool:
-    """Return whether `node` casts a number with a fraction to text."""
+    """Return whether `node` casts a decimal or a float to text."""
     if not _is_cast(node) or not count_texts(node):
         return False
-    return re.search("'(DECIMAL|FLOAT|DOUBLE)'", str(node["children"][0])) is not None
+    operand_count, result_count = (
+        len(_BOUND_FRACTION_PATTERN.findall(str(item.get("return_type"))))
+        for item in (node["children"][0], node)
+    )
+    return operand_count > result_count
 
 
 def _is_implicit_cast(node: Json, sql: bytes) -> bool:
@@ -118,6 +144,10 @@ def _mark_implicit_cast(node: Json) -> Json:
     return node | {"qname": {"path": [_IMPLICIT_CAST]}}
 
 
+def _mark_printing_cast(node: Json) -> Json:
+    return node | {"qname": {"path": [_PRINTING_CAST]}}
+
+
 def _describe_header_remedy(number_name: str) -> str:
     column_name = number_name.rpartition(".")[2]
     return f"attach the column as text: in a CSV file, write its header as {column_name}::VARCHAR"
@@ -138,9 +168,18 @@ def _refuse_comparison(
 
 def _refuse_printed_number(query_name: str, text_name: str, number_name: str) -> NoReturn:
     raise InvalidContractError(
-        f"{query_name}: the number {number_name} is compared as text with {text_name}, but its "
-        "cast does not restore the source's spelling: '47 110' would become '47110.00'. To keep "
+        f"{query_name}: the number {number_name} is combined as text with {text_name}, but its "
+        "cast does not restore the source's spelling: '47.5' would become '47.50'. To keep "
         f"the spelling, {_describe_header_remedy(number_name)}. To choose one, use format()"
+    )
+
+
+def _refuse_formatted_integer(query_name: str, number_name: str) -> NoReturn:
+    raise InvalidContractError(
+        f"{query_name}: the number {number_name} is converted to text, but its type "
+        f"{FORMATTED_INTEGER_TYPE} does not keep the source's spelling: '47 110' would become "
+        f"'47110'. To keep the spelling, {_describe_header_remedy(number_name)}. For the digits "
+        "alone, cast it to BIGINT first"
     )
 
 
@@ -149,9 +188,9 @@ def _unite_origins(items: Iterable[_Origins]) -> _Origins:
 
 
 class _Tracer:
-    def __init__(self, query_name: str, fraction_names: Collection[str]) -> None:
+    def __init__(self, query_name: str, number_types: Mapping[str, str]) -> None:
         self._query_name = query_name
-        self._fraction_names = fraction_names
+        self._number_types = number_types
         self._origins: dict[Relation, list[_Origins]] = {}  # Of each output column
         self._recursions: dict[int, list[_Origins]] = {}  # By CTE index
 
@@ -186,7 +225,9 @@ class _Tracer:
                 trace_all(relation.conditions)
                 outputs = columns if relation.outputs_right else inputs[0]
             case SetOperation() | Recursion():
-                outputs = list(map(_unite_origins, zip(*inputs, strict=False)))
+                for operands in zip(*inputs, strict=False):
+                    self._check_printed_operands(operands)
+                    outputs.append(_unite_origins(operands))
                 if isinstance(relation, Recursion):
                     self._recursions[relation.cte_index] = outputs
             case WorkingTable():
@@ -206,17 +247,15 @@ class _Tracer:
         has_lambda_cast = any(_IMPLICIT_CAST in child.detail for child in expression.children)
         if expression.name == _IMPLICIT_CAST or has_lambda_cast:
             origins |= {_Origin("converted", item.name) for item in origins if item.kind == "text"}
-        if expression.kind == "cast" and _FRACTION_PATTERN.search(expression.children[0].type):
-            names = (item.name for item in origins if item.kind == "attached_number")
-            origins |= {_Origin("printed", name) for name in names if name in self._fraction_names}
+        origins |= self._trace_printing(expression, operands)
         converted, numbers = (
             sorted(item.name for item in origins if item.kind == kind)
             for kind in ("converted", "attached_number")
         )
         if converted and numbers and (expression.type == "BOOLEAN" or has_lambda_cast):
-            is_integer = numbers[0] not in self._fraction_names
+            is_integer = not _has_inexact_text(self._number_types[numbers[0]])
             _refuse_comparison(self._query_name, converted[0], numbers[0], is_integer)
-        if expression.type == "BOOLEAN" and any(item.kind == "printed" for item in origins):
+        if expression.type and expression.name not in _CONCATENATING_FUNCTIONS:
             self._check_printed_operands(operands)
         if not expression.type:  # A clause, such as the arguments of an aggregate
             return origins
@@ -228,8 +267,34 @@ class _Tracer:
             if (has_text if item.kind in ("text", "printed") else has_number)
         )
 
+    def _trace_printing(self, expression: Expression, operands: Sequence[_Origins]) -> _Origins:
+        """Return the attached numbers that `expression` converts to text, as `printed` origins."""
+        children = expression.children
+        has_lambda_cast = any(_PRINTING_BODY_PATTERN.search(child.detail) for child in children)
+        is_printing = expression.type == "JSON" or (
+            expression.type == "VARCHAR" and expression.name in _PRINTING_FUNCTIONS
+        )
+        if not (is_printing or has_lambda_cast or expression.name == _PRINTING_CAST):
+            return frozenset()
+        names = {
+            item.name
+            for child, origins in zip(children, operands, strict=True)
+            if has_lambda_cast or _INEXACT_TEXT_PATTERN.search(child.type)
+            for item in origins
+            if item.kind == "attached_number" and _has_inexact_text(self._number_types[item.name])
+        }
+        for name in sorted(names):
+            if self._number_types[name] == FORMATTED_INTEGER_TYPE:
+                _refuse_formatted_integer(self._query_name, name)
+        printed = frozenset(_Origin("printed", name) for name in names)
+        if has_lambda_cast:
+            self._check_printed_operands([printed, *operands])
+        return printed
+
     def _check_printed_operands(self, operands: Sequence[_Origins]) -> None:
-        """Refuse a predicate with a text column in one operand and a printed number in another."""
+        """Refuse a text column in one of `operands` and a printed number in another."""
+        if not any(item.kind == "printed" for origins in operands for item in origins):
+            return
         for first, second in permutations(filter(None, operands), 2):
             texts = sorted(item.name for item in first if item.kind == "text")
             numbers = sorted(item.name for item in second if item.kind == "printed")
