@@ -11,3 +11,4 @@
   earlier bugs showed that. Sparing the lookup table would let `accounts JOIN payments GROUP BY name, balance` pass again, since both queries
   have one shape. So the contract is now invalid if a covered table of a join has no subject, no limit and no aggregated column.
 - **Remaining limit:** An owner's rule with a size covers all its tables too, and the requester cannot tell it from a table limit.
+- **A regression:** That refusal first counted a frame as a second table, and so hit `count(*)` over one table and a frame. A model-run test of the fix found it.

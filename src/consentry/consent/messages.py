@@ -111,6 +111,8 @@ class PermitGrant(Struct, frozen=True):
     step_key_shares: dict[str, bytes] = {}  # For the escrow alone, by origin id
     # By origin id: what the issuer's approval of each attached origin requires of a result now
     attached_conditions: dict[str, Conditions] = {}
+    # Members whose rows a partitioned result omits, instead of refusing the run
+    omitted_members: tuple[str, ...] = ()
 
 
 class FinishedAttempt(Struct, frozen=True):

@@ -10,7 +10,7 @@ from consentry.consent.refusals import create_unsafe_form_error
 from consentry.consent.resources.data import EngineResources
 from consentry.contracts.draft_checks import DraftChecks
 from consentry.contracts.shapes import Shape, ShapePlan
-from consentry.ir.plan import ColumnUsage, ContainedPlan, FormRequest, GroupGuard, Plan, PlanRequest
+from consentry.ir.plan import ColumnUsage, ContainedPlan, FormRequest, Plan, PlanRequest
 from consentry.ir.plan_digest import compute_plan_digest
 from consentry.model.encoding import compute_digest, decode, encode
 from consentry.model.errors import InvalidContractError, OverloadedError
@@ -66,13 +66,12 @@ class Plans:
             if cause := find_unmeasured_size(contract, None, contract.conditions.min_group_size):
                 raise InvalidContractError(f"conditions: {cause}")
 
-    async def find_widened_table(self, contract: Contract, guard: GroupGuard | None) -> str | None:
-        """Return a table of which this member would release less if `guard` were the contract's."""
-        if guard == contract.computation.group_guard:
+    async def find_widened_table(self, contract: Contract, computation: PlanRequest) -> str | None:
+        """Return a table of which this member would release less under `computation`."""
+        if computation == contract.computation:
             return None
         if not (approved := contract.get_fragments(self._resources.member)):
             return None
-        computation = replace(contract.computation, group_guard=guard)
         try:
             flows = create_flows(
                 await self._derive_plan(replace(contract, computation=computation))

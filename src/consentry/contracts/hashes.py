@@ -41,6 +41,12 @@ def has_same_text(template_hash: str, other_hash: str) -> bool:
     return template_hash[:_TEXT_PREFIX_LENGTH] == other_hash[:_TEXT_PREFIX_LENGTH]
 
 
+def names_only_other_hashes(text: str, contract: Contract) -> bool:
+    """Return whether `text` has hashes, none of which is the contract's template hash."""
+    hashes = set(_TEMPLATE_HASH.findall(text)) - {get_function_hash(contract)}
+    return bool(hashes) and get_template_hash(contract) not in hashes
+
+
 def find_same_text_hashes(text: str, contract: Contract) -> list[str]:
     """Return the hashes in `text` that differ from the contract's at most in columns and tokens."""
     hashes = _TEMPLATE_HASH.findall(text)

@@ -99,7 +99,8 @@ class AttemptRunner:
             check_plan_ids(resources.member, plan, held.permits)
             await resources.engine.check_postconditions(constraints.conditions.post, None)
             await self._attempts.confirm_preconditions(held, EXECUTION_TIMEOUT_SECONDS)
-            constraints = merge_constraints(entry.contract, held.permits)  # Of the final permits
+            omitted = (name for grant in held.grants.values() for name in grant.omitted_members)
+            constraints = merge_constraints(entry.contract, held.permits, omitted)  # Now final
             check_requester_conditions(entry.contract, held.permits)
             return await operation(
                 Execution(entry, held, workspace, plan, constraints, self._retained)

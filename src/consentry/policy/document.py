@@ -11,6 +11,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from consentry.contracts import validation
+from consentry.contracts.hashes import names_only_other_hashes
 from consentry.ir.plan import ColumnUse
 from consentry.model.conversion import convert_document, describe_value
 from consentry.model.documents import load_document, reraise_as
@@ -19,7 +20,7 @@ from consentry.policy.preconditions import check_preconditions
 from consentry.policy.quotas import Quota, check_quotas
 from consentry.policy.retention import RetentionEntry, normalize_entry
 from consentry.policy.variables import RULE_DIALECT
-from consentry.wire.contract import Conditions
+from consentry.wire.contract import Conditions, Contract
 from consentry.wire.parameter_limits import ParameterLimits, normalize_limits
 from consentry.wire.views import DecisionAction
 
@@ -90,10 +91,11 @@ class Policy(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
         sizes = (limits.min_group_size for limits in self._find_limits(table))
         return next((size for size in sizes if size is not None), None)
 
-    def is_hash_entry(self, name: str | None) -> bool:
-        """Return whether the entry `name` is a template, or a rule that reads the template hash."""
+    def is_hash_entry(self, name: str | None, contract: Contract) -> bool:
+        """Return whether the entry `name`, which matches `contract`, selects it by its hash."""
         return any(
-            isinstance(entry, Template) or "template_hash" in entry.when
+            isinstance(entry, Template)
+            or ("template_hash" in entry.when and not names_only_other_hashes(entry.when, contract))
             for entry in self.entries
             if entry.name == name
         )

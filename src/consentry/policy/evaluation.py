@@ -19,7 +19,7 @@ from consentry.ir.plan import FormRequest
 from consentry.model.errors import RefusalReason
 from consentry.policy.children import is_within_limits
 from consentry.policy.document import Policy, Rule, Template, matches_member
-from consentry.policy.expressions import EvaluationError
+from consentry.policy.expressions import EvaluationError, remove_comments
 from consentry.policy.guards import (
     create_form_request,
     find_guard_violations,
@@ -401,8 +401,9 @@ class _Matcher:
         return self._evaluate_when(template) and self._allows_standing(template)
 
     def _evaluate_when(self, entry: Rule | Template) -> bool:
-        if (expression := entry.when) is None:
+        if entry.when is None:
             return True
+        expression = remove_comments(entry.when)
         action = entry.action if isinstance(entry, Rule) else "approve"
         try:
             is_match = self._evaluate_expression(expression)

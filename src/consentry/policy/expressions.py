@@ -14,6 +14,16 @@ _COMPILED_COUNT_MAX = 4096
 _COMPILE_ERROR = re.compile(r"ERROR: <input>:(\d+):(\d+): (.*)")
 _UNDECLARED_NAME = re.compile(r"undeclared reference to '([^']*)'")
 STRING_LITERAL_PATTERN = r"""(?:"(?:[^"\\]|\\.)*"|'(?:[^'\\]|\\.)*')"""
+# A raw literal, which has no escapes; any other literal; or a comment
+_LITERAL_OR_COMMENT = re.compile(
+    r"""\b[bB]?[rR](\"{3}|'{3}|["']).*?\1 | (\"{3}|'{3}|["'])(?:\\.|[^\\])*?\2 | //[^\n]*""",
+    re.DOTALL | re.VERBOSE,
+)
+
+
+def remove_comments(expression: str) -> str:
+    """Return `expression` without its comments, for the code that searches its text."""
+    return _LITERAL_OR_COMMENT.sub(lambda match: match[0] if match.lastindex else "", expression)
 
 
 def list_string_literals(expression: str) -> list[str]:

@@ -4,7 +4,7 @@ from collections.abc import Collection
 
 from msgspec.structs import replace
 
-from consentry.ir.plan import ATTACHED_SCHEMA, FormRequest, GroupGuard
+from consentry.ir.plan import ATTACHED_SCHEMA, FormRequest, GroupGuard, PlanRequest
 from consentry.policy.document import Policy
 from consentry.policy.variables import get_column_uses
 from consentry.wire.contract import Contract
@@ -135,11 +135,21 @@ def _create_non_owner_request(contract: Contract, member: str) -> FormRequest:
     )
 
 
-def restrict_guard(contract: Contract, member: str, policy: Policy) -> GroupGuard | None:
-    """Return the part of the contract's guard that the policy of `member` demands."""
+def restrict_computation(contract: Contract, member: str, policy: Policy) -> PlanRequest:
+    """Return the computation with only the guard and subjects that the policy of `member` sets."""
+    computation = contract.computation
+    if (guard := computation.group_guard) is None:
+        return computation
     limited = list(filter(policy.has_min_group_size, contract.get_tables(member)))
-    guard, keys = contract.computation.group_guard, _list_table_keys(contract, member, limited)
-    return replace(guard, tables=keys) if guard and keys else None
+    keys = _list_table_keys(contract, member, limited)
+    tables = tuple(
+        replace(schema, subject=None)
+        if schema.owner in (None, member) and policy.get_subject(schema.table) is None
+        else schema
+        for schema in computation.tables
+    )
+    own_guard = replace(guard, tables=keys) if keys else None
+    return replace(computation, tables=tables, group_guard=own_guard)
 
 
 def is_join_column(policy: Policy, table: str, column: str) -> bool:

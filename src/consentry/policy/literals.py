@@ -127,6 +127,8 @@ def _infer_call(
     function: str, operands: Sequence[_Operand], comparisons: list[tuple[str, str]]
 ) -> _Operand:
     match function, operands:
+        case "@in", [_Operand(container="list", literals=[_, *_]), _]:
+            pass  # The items of a tuple have different kinds.
         case "_==_" | "_!=_" | "@in", [left, right]:
             comparisons += _pair_literals(left, right)
         case "_[_]", [_Operand(container="map") as mapping, key]:

@@ -1,6 +1,6 @@
 """Merges what a contract and the permits of its approvers demand of one attempt."""
 
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from functools import reduce
 
 from msgspec import Struct
@@ -34,7 +34,9 @@ class Constraints(Struct, frozen=True):
         return replace(self, denied_passes=self.denied_passes.union(names))
 
 
-def merge_constraints(contract: Contract, permits: Mapping[str, Permit]) -> Constraints:
+def merge_constraints(
+    contract: Contract, permits: Mapping[str, Permit], omitted_members: Iterable[str] = ()
+) -> Constraints:
     """`permits` are those of all approvers. Each owner and the escrow get the same value."""
     parts = []
     # Those who get the result come last, so that their SQL reads no refused result.
@@ -55,8 +57,7 @@ def merge_constraints(contract: Contract, permits: Mapping[str, Permit]) -> Cons
         denied.add("saving")
     conditions = reduce(Conditions.merge, dict.fromkeys(parts))
     if (partitioning := contract.partitioning) is not None:
-        omitted = {name for permit in permits.values() for name in permit.omitted_members}
-        omitted.difference_update(partitioning.members)
+        omitted = set(omitted_members).difference(partitioning.members)
         partitioning = replace(partitioning, omitted_members=tuple(sorted(omitted)))
     return Constraints(conditions, frozenset(denied), partitioning)
 

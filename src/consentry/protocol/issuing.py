@@ -71,7 +71,7 @@ class IssuerState:
     plan_id: str  # Execution only: the issuer's own plan, which `containment` has accepted
     has_column_limits: bool = False  # Its policy limits the columns of a table that the plan reads
     has_fragments: bool = False  # The plan reads a table of the issuer
-    is_approved_by_hash: bool = False  # `decision` is that of a template, or of a rule with a hash
+    is_partitioned_template: bool = False  # The contract has `deliver`, and a hash approved it
     outcome: Outcome | None  # Of the run. Only the requester's member has it.
     roster: Roster
     policy_version: int
@@ -157,7 +157,6 @@ def decide_permit(request: PermitRequest, state: IssuerState) -> tuple[Permit, G
         state.has_column_limits,
         retention=list_permit_terms(attempt, state.decision, state.stored_keys),
         is_provisional=bool(conditions.pre) and state.has_fragments,
-        omitted_members=_list_omitted_members(request, state),
     )
     return permit, guarded
 
@@ -333,10 +332,9 @@ def _check_carried_conditions(
             )
 
 
-def _list_omitted_members(request: PermitRequest, state: IssuerState) -> tuple[str, ...]:
+def list_omitted_members(contract: Contract, state: IssuerState) -> tuple[str, ...]:
     """P1: no hash covers `recipients`, so a refusal would show whether an omitted one has rows."""
-    contract = request.contract
-    if request.attempt.kind != "execution" or not (contract.deliver and state.is_approved_by_hash):
+    if not (state.has_fragments and state.is_partitioned_template):
         return ()
     return tuple(sorted({item.name for item in state.roster} - set(contract.recipient_members)))
 

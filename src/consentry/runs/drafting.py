@@ -453,7 +453,7 @@ def _check_counted_tables(
     request: PlanRequest, plan: Plan, published: Sequence[tuple[str, PublishedTable]]
 ) -> None:
     """Refuse a table whose rows nobody has asked to count: a lookup table omits every group."""
-    if request.group_guard is None or len(request.tables) < 2:
+    if request.group_guard is None or len(request.group_guard.tables) < 2:
         return
     aggregated = {
         (item.owner, item.table) for item in plan.column_usage if "aggregate" in item.uses

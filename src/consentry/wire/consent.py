@@ -103,8 +103,6 @@ class Permit(Tagged, frozen=True, omit_defaults=True):
     has_column_limits: bool = False  # Execution only: the issuer limits a table that is read
     retention: tuple[RetentionTerm, ...] = ()  # Execution only: its terms with this escrow
     is_provisional: bool = False  # Execution only: the issuer has yet to check its preconditions
-    # Execution only: members whose rows a partitioned result omits, instead of refusing the run
-    omitted_members: tuple[str, ...] = ()
 
 
 class DeliveryEnd(Tagged, frozen=True):

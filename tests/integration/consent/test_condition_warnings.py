@@ -165,6 +165,19 @@ def test_template_does_not_show_whether_an_omitted_recipient_has_rows(analyst, a
         assert run.fetch_result(TIMEOUT_SECONDS)["id"].to_pylist() == expected_ids
 
 
+@pytest.mark.parametrize("bank", ["bank_01", "bank_02"])
+def test_omitted_recipient_refuses_the_run_unless_an_owners_hash_fixes_the_sql(
+    analyst, apply_policy, bank
+):
+    contract = create_query(ROWS_SQL, **PARTITIONS | {"recipients": ["bank_01"]})
+    entries = {
+        "bank_01": create_entries(analyst, "template", contract, {}),
+        "bank_02": {"rules": [RULE | {"when": f'contract.template_hash != "{"0" * 64}"'}]},
+    }
+    apply_policy(bank, **entries[bank])
+    assert_refused(analyst.submit(contract), "postcondition_failed")
+
+
 @pytest.mark.parametrize("value", ["upper(bank)", "nullif(bank, 'bank_03')"])
 def test_template_still_refuses_a_row_that_names_no_member(analyst, apply_policy, value):
     contract = create_query(f"SELECT id, {value} AS bank FROM bank_02.accounts", **PARTITIONS)

@@ -135,6 +135,25 @@ def test_hash_does_not_cover_the_rows_that_anothers_size_releases(
     assert get_owner_decision(alliance, contract).action == "approve"
 
 
+@pytest.mark.parametrize(("subject", "expected_action"), [("id", "review"), ("region", "approve")])
+def test_hash_does_not_cover_the_column_that_anothers_subject_releases(
+    alliance, apply_policy, subject, expected_action
+):
+    sql = LARGE_GROUPS_SQL.replace("bank_02.", "alliance.")
+    contract = create_contract(
+        sql=sql, owners=["bank_01", "bank_02"], escrows=["bank_03"], parameters={}
+    )
+    template = {
+        "name": "totals",
+        "hash": alliance.connect("bank_01").explain(contract).template_hash,
+    }
+    apply_policy("bank_02", rules=[], templates=[template], tables={"accounts": SIZE})
+    assert get_owner_decision(alliance, contract).action == "approve"
+    limits = {"accounts": {"subject": subject}}
+    apply_policy("bank_01", tables=limits)
+    assert get_owner_decision(alliance, contract).action == expected_action
+
+
 def test_hash_covers_a_size_that_releases_the_same_rows(alliance, apply_policy):
     sql = "SELECT count(*) FROM bank_02.accounts JOIN bank_02.payments USING (id)"
     contract = create_contract(sql=sql, owners=["bank_02"], escrows=["bank_03"], parameters={})

@@ -79,9 +79,10 @@ def test_omit_small_groups_never_empties_a_join_to_a_lookup_table(analyst, condi
     with pytest.raises(InvalidContractError, match=r"bank_02\.regions, which is every group"):
         analyst.submit(create_query(sql.format("bank_02.regions"), **fields))
     regions = pyarrow.table({"region": [0, 1], "name": ["north", "south"]})
-    contract = create_query(sql.format("attached.regions"), **fields)
-    run = analyst.submit(contract, attachments={"regions": regions})
-    assert run.fetch_result(TIMEOUT_SECONDS).num_rows == 2
+    for text in (sql, LOOKUP_SQL):
+        contract = create_query(text.format("attached.regions"), **fields)
+        run = analyst.submit(contract, attachments={"regions": regions})
+        assert run.fetch_result(TIMEOUT_SECONDS).num_rows == 2
 
 
 def test_table_limit_does_not_count_a_lookup_table(analyst, apply_policy):

@@ -25,10 +25,10 @@ SQL = (
 )
 
 
-async def submit_contract(workload, owners):
+async def submit_contract(workload, owners, sql=SQL):
     """Return the contract as the officer of `OWNER` sees it after the policy's evaluation."""
     analyst = Analyst(workload.world, REQUESTER)
-    await analyst.submit(replace(workload.create_draft(), sql=SQL, owners=owners))
+    await analyst.submit(replace(workload.create_draft(), sql=sql, owners=owners))
     await asyncio.sleep(5)
     contract_id = analyst.status.contract_id
     return await call_service(
@@ -103,3 +103,34 @@ def test_template_approves_nothing_after_the_first_owner_reorders_its_columns():
     call = "_list_columns(contract.computation)"
     with apply_mutation([Edit("contracts.hashes:get_template_hash", call, f"sorted({call})")]):
         assert run_simulation(get_state_after_change(*columns, OWNERS[::-1])) == "approved"
+
+
+async def get_state_under_another_owners_limits(own_limits, other_limits):
+    async with start_workload(0) as workload:
+        world, sql = workload.world, "SELECT count(*) + $number FROM alliance.accounts"
+        for member in OWNERS:
+            await apply_policy(world, member, 1)
+        reviewed = await submit_contract(workload, OWNERS, sql)
+        template = {"name": "reviewed", "hash": reviewed.template_hash}
+        await apply_policy(world, OWNER, 2, templates=[template], tables={"accounts": own_limits})
+        await apply_policy(world, OTHER_OWNER, 2, tables={"accounts": other_limits})
+        await asyncio.sleep(CATALOG_LIFETIME_SECONDS + 1)
+        return (await submit_contract(workload, OWNERS, sql)).state
+
+
+@pytest.mark.parametrize(
+    ("own_limits", "other_limits", "replaced"),
+    [
+        ({"min_group_size": 2}, {"subject": "account_id"}, "tables=tables, "),
+        ({}, {"min_group_size": 2}, ", group_guard=own_guard"),
+    ],
+    ids=["subject", "size"],
+)
+def test_template_does_not_approve_what_another_owners_limits_release(
+    own_limits, other_limits, replaced
+):
+    limits = own_limits, other_limits
+    assert run_simulation(get_state_under_another_owners_limits(own_limits, {})) == "approved"
+    assert run_simulation(get_state_under_another_owners_limits(*limits)) == "pending"
+    with apply_mutation([Edit("policy.guards:restrict_computation", replaced, "")]):
+        assert run_simulation(get_state_under_another_owners_limits(*limits)) == "approved"

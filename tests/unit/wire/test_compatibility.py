@@ -20,7 +20,7 @@ from tests.support.formats import (
 GUARDED_ADDITIONS: dict[str, str] = {
     "URGENT request LedgerBatch.operations.key_prefix": "the coordinator filters the replies",
     "NORMAL response ProposeAttempt.attached_conditions": "version 6 omits only that check",
-    "signed Permit.omitted_members": "an escrow of version 6 refuses the run for such a row",
+    "NORMAL response ProposeAttempt.omitted_members": "version 6 refuses the run for such a row",
     "NORMAL request JoinRun.layout.graph.result_check.partitioning.omitted_members": (
         "a node of version 6 refuses the run for such a row"
     ),
@@ -53,7 +53,8 @@ def list_incompatibilities(frozen, current, version):
     if version == SUPPORTED_VERSIONS.highest:
         return differences
     paths = {f"signed Contract.{path}" for path, n in TERM_VERSIONS.items() if n > version}
-    paths |= {path for path in GUARDED_ADDITIONS if not path.startswith("signed Contract.")}
+    # A node refuses a signed document with an unknown field, so it cannot drop that field.
+    paths |= {path for path in GUARDED_ADDITIONS if not path.startswith("signed ")}
     return [item for item in differences if not (item.is_addition and item.path in paths)]
 
 

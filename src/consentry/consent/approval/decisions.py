@@ -34,7 +34,7 @@ from consentry.policy.evaluation import (
     evaluate_contract,
     evaluate_review,
 )
-from consentry.policy.guards import create_form_request, restrict_guard
+from consentry.policy.guards import create_form_request, restrict_computation
 from consentry.policy.retention import iter_terms
 from consentry.protocol.approving import (
     get_coverage_end,
@@ -224,7 +224,9 @@ class Decisions:
         """Like `evaluate_contract`, with the planner's proof of form if a limit needs one."""
         member = self._resources.member
         evaluation = await self._evaluate_with_form(evaluate_contract, contract, policy)
-        is_by_hash = evaluation.action == "approve" and policy.is_hash_entry(evaluation.rule)
+        is_by_hash = evaluation.action == "approve" and policy.is_hash_entry(
+            evaluation.rule, contract
+        )
         if is_by_hash and (column := await find_rebound_column(self._resources, contract)):
             message = (
                 f"whether another owner has the column {column} changes the meaning of the SQL "
@@ -233,13 +235,13 @@ class Decisions:
             evaluation = replace(evaluation, action="review", rule=None, message=message)
         elif is_by_hash and (
             table := await self._contracts.plans.find_widened_table(
-                contract, restrict_guard(contract, member, policy)
+                contract, restrict_computation(contract, member, policy)
             )
         ):
             message = (
                 f"{evaluation.rule!r} of {member} matches, but an officer must review it: a "
-                f"min_group_size or omit_small_groups that {member} does not set makes it release "
-                f"more of {table} than the template hash covers"
+                f"min_group_size, subject or omit_small_groups that {member} does not set makes it "
+                f"release more of {table} than the template hash covers"
             )
             evaluation = replace(evaluation, action="review", rule=None, message=message)
         return await self._apply_condition_warnings(contract, evaluation)

@@ -40,7 +40,7 @@ from consentry.model.encoding import decode
 from consentry.model.errors import InvalidRequestError, NotFoundError
 from consentry.policy.document import Policy
 from consentry.policy.evaluation import evaluate_limits
-from consentry.policy.expressions import list_string_literals
+from consentry.policy.expressions import list_string_literals, remove_comments
 from consentry.protocol.approving import get_coverage_end, is_covered
 from consentry.runtime.tasks import wait_for_first
 from consentry.wire.consent import MEMBER_SCOPE_KINDS, Scope
@@ -296,7 +296,7 @@ def _list_policy_names(policy: Policy, scope: Scope) -> list[str]:
         return [entry.name for entry in policy.entries]
     if scope.kind != "purpose":
         return []
-    expressions = (entry.when or "" for entry in policy.entries)
+    expressions = (remove_comments(entry.when or "") for entry in policy.entries)
     return [
         Scope("purpose", literal).fold_case().name
         for expression in expressions

@@ -29,6 +29,7 @@ from consentry.protocol.issuing import (
     get_attached_conditions,
     get_next_roster_key,
     guard_permit,
+    list_omitted_members,
 )
 from consentry.transport.interface import Peer
 from consentry.wire.consent import Attempt
@@ -130,7 +131,8 @@ class Permits:
                 plan_id=plan.plan_id if plan else "",
                 has_column_limits=plan is not None and self._has_limits(policy, contract),
                 has_fragments=plan is not None and self._has_fragments(contract, plan.plan),
-                is_approved_by_hash=policy.policy.is_hash_entry(decision.rule),
+                is_partitioned_template=contract.deliver is not None
+                and policy.policy.is_hash_entry(decision.rule, contract),
                 outcome=outcome,
                 roster=resources.environment.roster,
                 policy_version=policy.version,
@@ -164,6 +166,7 @@ class Permits:
             resources.signer.sign(permit),
             step_key_shares=shares,
             attached_conditions=get_attached_conditions(contract, state),
+            omitted_members=list_omitted_members(contract, state),
         )
 
     def start_write(
