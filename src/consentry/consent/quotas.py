@@ -12,6 +12,7 @@ from contextlib import suppress
 from itertools import islice
 from typing import Any, ClassVar
 
+from consentry.consent.approval.decisions import get_decision_prefix
 from consentry.consent.approval.policies import Policies
 from consentry.consent.contracts import SignedContract
 from consentry.consent.notifications import notify_requester
@@ -27,7 +28,16 @@ from consentry.policy.quotas import Quota, find_quota
 from consentry.transport.interface import Peer, Request
 from consentry.wire.consent import Attempt
 from consentry.wire.contract import Contract
-from consentry.wire.records import AUDIT_TOPIC, POLICY_PREFIX, ReleaseClosure, ReleaseRecord
+from consentry.wire.records import (
+    AUDIT_TOPIC,
+    POLICY_PREFIX,
+    DecisionRecord,
+    ReleaseClosure,
+    ReleaseRecord,
+    SlotRecord,
+    get_sequence_key,
+    get_slot_key,
+)
 from consentry.wire.runs import get_requester
 from consentry.wire.views import WaitReason
 
@@ -157,10 +167,12 @@ class Quotas:
         await self._wait_for_usage()
         key = _get_admission_key(run_id, requester)
         earlier_keys = [key, get_review_prefix(entry.contract_id) + run_id]
+        if entry.contract.parent is not None:
+            earlier_keys.append(get_review_prefix(entry.contract.parent.contract_id) + run_id)
         if (
             any(map(resources.ledger.get_local, earlier_keys))
             or await is_pinned()
-            or self._proposals.has_key(requester, key)
+            or await self._is_admitted_with_parent(entry)
         ):
             return None
         now = resources.environment.get_time()
@@ -168,8 +180,10 @@ class Quotas:
             "max_proposals_per_hour": self._proposals,
             _RELEASED_BYTES: self._released_bytes,
         }
+        # A counted run without a local record is appended again, since its append may have failed.
+        is_counted = self._proposals.has_key(requester, key)
         for name, usage in sums.items():
-            if usage.get_sum(requester, now) >= quota.get_limit(name):
+            if not is_counted and usage.get_sum(requester, now) >= quota.get_limit(name):
                 if is_scheduled(entry.contract):
                     return "quota"
                 if await resources.ledger.read(earlier_keys):  # The local replica may lag.
@@ -181,6 +195,24 @@ class Quotas:
         self._observe_admission(record)  # At once, so that concurrent requests count it.
         await resources.ledger.append([record])
         return None
+
+    async def _is_admitted_with_parent(self, entry: SignedContract) -> bool:
+        """Return whether `entry` is the first child of a contract approved under no quota.
+
+        The approval of a standing contract pins nothing, and without a quota records no admission.
+        """
+        resources, parent = self._resources, entry.contract.parent
+        if parent is None:
+            return False
+        slot = resources.ledger.get_local(get_slot_key(parent.contract_id, 0))
+        if slot is None or decode(slot.value, SlotRecord).child_id != entry.contract_id:
+            return False
+        key = get_sequence_key(get_decision_prefix(parent.contract_id), 0)
+        if (record := await resources.find_record(key)) is None:
+            return False
+        version = decode(record.value, DecisionRecord).policy_version
+        policy = await self._policies.read_policy_version(version)
+        return policy is None or find_quota(policy.quotas, entry.contract.requester) is None
 
     def delay_run(self, entry: SignedContract, run_id: str) -> WaitReason | None:
         """Under `max_running`, a run waits before it asks for permits, and is notified in turn."""

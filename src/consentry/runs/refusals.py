@@ -102,6 +102,15 @@ async def find_contract_refusals(
     return refusals
 
 
+async def lacks_approval_previews(resources: PeerResources, member: str) -> bool:
+    """Return whether `member` is reachable but serves no `PreviewApprovals`, like release 0.6.0."""
+    approvals, deliveries = await asyncio.gather(
+        resources.poll_members({member: PreviewApprovals(())}, _TIMEOUT_SECONDS),
+        resources.poll_members({member: PreviewDeliveries(())}, _TIMEOUT_SECONDS),
+    )
+    return member in deliveries and member not in approvals
+
+
 def record_refusal(resources: LedgerResources, status: RunStatus, refusal: ErrorInfo) -> None:
     """Keep a final refusal for later statuses. No delivery depends on its absence."""
     resources.ledger.publish([resources.create_record(_get_refusal_key(status), refusal)])

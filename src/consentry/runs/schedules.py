@@ -38,7 +38,7 @@ from consentry.runs.children import draft_child, register_child
 from consentry.runs.coordination import Coordinator
 from consentry.runs.driver import commit_outcome
 from consentry.runs.open_runs import RUN_GROUP
-from consentry.runs.refusals import find_contract_refusals
+from consentry.runs.refusals import find_contract_refusals, lacks_approval_previews
 from consentry.runs.submissions import Submission, Submissions
 from consentry.runtime.tasks import Backoff, gather_or_cancel
 from consentry.wire.records import AUDIT_TOPIC, EventRecord
@@ -166,22 +166,25 @@ class Schedules:
         await self._end_schedule(schedule, "stopped", f"{user.name} stopped it", user, outcome)
         return await self._describe(record)
 
-    def report_lost_role(self, user: str, has_token: Callable[[], Awaitable[bool]]) -> None:
+    def report_lost_role(self, user: str, end_access: Callable[[float], Awaitable[bool]]) -> None:
         """Call `stop_user_schedules` in the background. Each request of an officer calls this."""
         if user not in self._stopped_users:
-            self._resources.tasks.start(self.stop_user_schedules(user, has_token))
+            self._resources.tasks.start(self.stop_user_schedules(user, end_access))
 
     async def stop_user_schedules(
-        self, user: str, has_token: Callable[[], Awaitable[bool]]
+        self, user: str, end_access: Callable[[float], Awaitable[bool]]
     ) -> None:
-        """Unless `has_token`, stop the schedules of `user`, and the last windows of ended ones."""
+        """Stop the schedules of `user`, and the last windows of ended ones, unless a token remains.
+
+        `end_access` takes the time of the latest schedule, and returns whether a token remains.
+        """
         resources, is_stopped = self._resources, False
         cursor = resources.environment.get_time() - VALID_SECONDS_MAX, ""
         self._stopped_users.add(user)  # First, since a schedule that is added meanwhile removes it
         try:
             pages = resources.iter_pages(SCHEDULE_GROUP, subject=user, cursor=cursor)
             records = [record async for page in pages for record in page]
-            if records and await has_token():
+            if records and await end_access(max(record.time for record in records)):
                 return
             for record in records:
                 schedule = await self._load_schedule(record)
@@ -210,6 +213,17 @@ class Schedules:
             if preview.refusal and not preview.is_provisional
         )
         return refusals
+
+    async def _end_if_revoked(self, schedule: _Schedule, refusals: Iterable[ErrorInfo]) -> None:
+        """A revocation may cover only one window: its own contract, or a rule for its values."""
+        contract = schedule.parent.contract
+        await self._end_refused([schedule.parent.contract_id])
+        if not contract.attached_runs:
+            return
+        # Release 0.6.0 marks the refusal of a standing contract, but not that of an attached run.
+        for member, message in {item.member: item.message for item in refusals}.items():
+            if member and await lacks_approval_previews(self._resources, member):
+                return await self._end_schedule(schedule, "refused", message)
 
     def _select_idle(self, contract_ids: Iterable[str]) -> list[str]:
         """Return the schedules whose next run will not soon meet an approver's refusal anyway."""
@@ -307,11 +321,10 @@ class Schedules:
         keys = [get_outcome_key(schedule.get_run_id(item)) for item in recent]
         outcomes = list(map(ledger.get_local, keys))
         end = _find_end(schedule, index, filter(None, outcomes), now)
-        revoked_keys = frozenset(item.key for item in outcomes if item and _is_revoked(item))
-        if revoked_keys - schedule.checked_keys and (end is None or end[0] == "finished"):
-            # The revocation may cover only that window: its own contract, or a rule for its values.
-            await self._end_refused([schedule.parent.contract_id])
-            schedule.checked_keys = revoked_keys
+        revocations = {i.key: refusal for i in outcomes if i and (refusal := _find_revocation(i))}
+        if revocations.keys() - schedule.checked_keys and (end is None or end[0] == "finished"):
+            await self._end_if_revoked(schedule, revocations.values())
+            schedule.checked_keys = frozenset(revocations)
         elif end is not None or ledger.get_local(_get_end_key(schedule.parent.contract_id)):
             if await self._wait_for_turn(schedule, index):
                 await self._end_schedule(schedule, *(end or ("stopped", "")))
@@ -416,9 +429,9 @@ class Schedules:
                 await commit_outcome(self._resources, run_id, Outcome(refusal=refusal))
 
 
-def _is_revoked(outcome: Record) -> bool:
+def _find_revocation(outcome: Record) -> ErrorInfo | None:
     refusal = decode(outcome.value, _Refusal).refusal
-    return refusal is not None and refusal.reason is RefusalReason.REVOKED
+    return refusal if refusal is not None and refusal.reason is RefusalReason.REVOKED else None
 
 
 def _find_end(

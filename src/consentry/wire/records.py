@@ -26,6 +26,7 @@ id, if any, as their subject.
 | `quota/<requester>/<run>`                | Daily byte limit at the run's admission      |
 | `window/<contract>/<end>`                | `SlotRecord` of that window's one run        |
 | `schedule/<contract>`                    | First `RunRecord`; open while it fires       |
+| `oidc_end/<user digest>/<time>`          | Empty: the user's OIDC access ended then     |
 | `permit/<attempt>/<variant>` *           | `PermitRecord`                               |
 | `closed/permit/<attempt>/<variant>`      | `PermitClosure`                              |
 | `permit_set/<attempt>`                   | `PermitSet` that the releases were given     |

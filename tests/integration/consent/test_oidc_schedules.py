@@ -1,6 +1,7 @@
 """The schedules of an OIDC user stop when that user has left, and only then."""
 
 import itertools
+import time
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from types import SimpleNamespace
@@ -124,6 +125,20 @@ def test_only_an_admin_stops_schedules_by_revoking_a_session(user, monkeypatch, 
     else:
         user.admin.revoke_token(user.admin.list_tokens()[0].token_id)
     assert user.finish_windows() == (["ready"] * 6 if is_sign_out else ["refused"] * 4)
+
+
+@pytest.mark.parametrize("is_api_token_revoked", [True, False])
+def test_later_api_token_keeps_a_schedule_only_while_it_is_valid(
+    user, monkeypatch, is_api_token_revoked
+):
+    user.submit_schedule(user.sign_in(monkeypatch, "fraud"), 6)
+    session_id = user.admin.list_tokens()[0].token_id
+    time.sleep(5)  # An earlier API token counts as one from before the submission.
+    info = user.admin.create_token(user.name, ["analyst"]).info
+    user.admin.revoke_token(session_id)
+    if is_api_token_revoked:
+        user.admin.revoke_token(info.token_id)
+    assert set(user.finish_windows()) == {"refused" if is_api_token_revoked else "ready"}
 
 
 def test_api_token_keeps_its_role_after_a_sign_in_with_another(user, monkeypatch):

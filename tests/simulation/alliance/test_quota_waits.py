@@ -7,10 +7,12 @@ import pytest
 from consentry.consent.scopes import DEFERRED_REVIEW_GROUP
 from consentry.escrow.history import RunHistory
 from consentry.escrow.messages import ExecuteRun
-from consentry.model.errors import RefusalReason
+from consentry.model.errors import RefusalReason, UnavailableError
 from consentry.policy.document import parse_policy
 from consentry.wire.consent import Scope
 from consentry.wire.contract import ScheduleDraft
+from consentry.wire.parameter_limits import ParameterLimits
+from tests.simulation.alliance.test_conditions import apply_policy
 from tests.support.simulator.alliance.quota_scenarios import (
     ADDED_QUOTA_CASES,
     OWNER,
@@ -37,6 +39,64 @@ def test_reinstatement_revives_no_contract_that_waits_for_a_quota(seed):
 @pytest.mark.parametrize("seed", range(2 * len(ADDED_QUOTA_CASES)))
 def test_added_quota_refuses_no_approved_run(seed):
     run_simulation(add_quota_after_approval(seed))
+
+
+@pytest.mark.parametrize(
+    "limits", [{"max_proposals_per_hour": 1}, {"max_released_bytes_per_day": "1"}]
+)
+@pytest.mark.parametrize("purpose", ["fraud", "research"], ids=["rule", "officer"])
+def test_added_quota_exempts_only_the_first_run_of_an_approved_standing_contract(purpose, limits):
+    async def run_scenario():
+        async with start_workload(0, [OWNER]) as workload:
+            await workload.run_analysis(workload.create_draft(), 0)
+            await apply_policy(workload.world, OWNERS[1], 1, rules=[])
+            fields = {
+                "purpose": purpose,
+                "run_parameters": {"number": ParameterLimits(min=0, max=9)},
+            }
+            analysts = [await submit_draft(workload, **fields) for _ in range(3)]
+            contract_ids = [analyst.status.contract_id for analyst in analysts]
+            for contract_id in contract_ids if purpose == "research" else ():
+                await workload.officers[REQUESTER].approve(contract_id)
+            await asyncio.sleep(5)
+            await apply_quota(workload, OWNER, **limits)
+            for contract_id in contract_ids:
+                for member in OWNERS[0 if purpose == "research" else 1 :]:
+                    await workload.officers[member].approve(contract_id)
+            for analyst in analysts:
+                status = await wait_for_outcome(workload, analyst)
+                assert status.state == "ready", status.message
+            for key in ("first", "second"):
+                analyst.status = await call_services(
+                    workload,
+                    REQUESTER,
+                    lambda s, key=key: s.gateway.start_run(ANALYST, contract_id, key),
+                )
+                status = await wait_for_outcome(workload, analyst)
+                await asyncio.sleep(2)
+            assert status.reason is RefusalReason.QUOTA_EXCEEDED
+
+    run_simulation(run_scenario())
+
+
+def test_retry_after_a_failed_append_records_the_admission(monkeypatch):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await apply_quota(workload, OWNER, max_proposals_per_hour=1)
+            (machine,) = workload.world.list_machines(OWNER)
+            append, failed_keys = machine.ledger.append, []
+
+            async def fail_first_admission(records, *args, **kwargs):
+                if not failed_keys and any(item.topic == "quota" for item in records):
+                    failed_keys.append(records[0].key)
+                    raise UnavailableError("no majority")
+                await append(records, *args, **kwargs)
+
+            monkeypatch.setattr(machine.ledger, "append", fail_first_admission)
+            assert (await wait_for_outcome(workload, await submit_draft(workload))).state == "ready"
+            assert machine.ledger.get_local(*failed_keys) is not None
+
+    run_simulation(run_scenario())
 
 
 @pytest.mark.parametrize("is_cancelled", [False, True])

@@ -4,8 +4,11 @@ import asyncio
 from datetime import datetime, timedelta
 
 import pytest
+from msgspec.structs import replace
 
-from consentry.model.errors import RefusalReason
+from consentry.consent.approval.validity import Validity
+from consentry.model.errors import RefusalReason, UnavailableError
+from consentry.wire.attachments import AttachmentDraft
 from consentry.wire.consent import Scope
 from consentry.wire.contract import ScheduleDraft
 from consentry.wire.parameter_limits import ParameterLimits
@@ -46,6 +49,49 @@ def test_schedule_ends_only_if_its_standing_contract_is_revoked(is_parent, monke
             outcomes = [item.reason or item.state for item in reversed(runs)]
             assert outcomes == [RefusalReason.REVOKED] + ["ready"] * (0 if is_parent else 2)
             assert schedule.state == ("refused" if is_parent else "finished")
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize(
+    ("serves_previews", "is_origin_revoked"), [(False, True), (True, True), (True, False)]
+)
+def test_revoked_attached_run_ends_the_schedule(serves_previews, is_origin_revoked, monkeypatch):
+    async def refuse_request(*_):
+        raise UnavailableError("release 0.6.0 does not serve PreviewApprovals")
+
+    slow_computations(monkeypatch, 3)
+    if not serves_previews:
+        monkeypatch.setattr(Validity, "_preview_approvals", refuse_request)
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            origin = await workload.run_analysis(workload.create_draft())
+            draft = workload.create_draft(
+                attachments={"earlier": AttachmentDraft(run_id=origin.status.run_id)},
+                schedule=ScheduleDraft("8s"),
+                max_runs=5,
+            )
+            draft = replace(
+                draft, sql="SELECT * FROM alliance.transactions, attached.earlier LIMIT 3"
+            )
+            first = await call_services(
+                workload, REQUESTER, lambda node: node.gateway.submit(ANALYST, draft, "key")
+            )
+            started = asyncio.Event()
+            workload.add_trigger("Permit", 3, lambda _: started.set())
+            await started.wait()
+            revoked_id = (origin.status if is_origin_revoked else first).executed_contract_id
+            await workload.officers[OWNER].revoke(Scope("contract", revoked_id))
+            await asyncio.sleep(60)
+            (schedule,) = await call_services(
+                workload, REQUESTER, lambda node: node.schedules.list_schedules(ANALYST)
+            )
+            status = await call_services(
+                workload, REQUESTER, lambda node: node.gateway.get_status(ANALYST, first.run_id)
+            )
+            assert status.reason is RefusalReason.REVOKED
+            assert schedule.state == ("refused" if is_origin_revoked else "finished")
 
     run_simulation(run_scenario())
 

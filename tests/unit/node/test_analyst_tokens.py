@@ -25,6 +25,10 @@ class ListingLedger(StubLedger):
         self.listed_count += len(page[:100])
         return page[:100]
 
+    async def read_last(self, prefixes):
+        self.read_count += 1
+        return {prefix: record for prefix in prefixes if (record := self.get_last_local(prefix))}
+
 
 class Member:
     def __init__(self, directory):

@@ -101,6 +101,11 @@ class Policies:
         records = await self._resources.ledger.read_last([POLICY_PREFIX])
         return self.get_known_policy(records.get(POLICY_PREFIX))
 
+    async def read_policy_version(self, version: int) -> Policy | None:
+        """Return None for the initial policy, which has no record."""
+        record = await self._resources.find_record(get_sequence_key(POLICY_PREFIX, version))
+        return None if record is None else _decode_record(record, PolicyVersion).policy
+
     async def list_proposals(self, base_version: int) -> list[PolicyProposal]:
         """Return the proposals to replace `base_version`, oldest first."""
         pages = self._resources.iter_pages(_PROPOSAL_TOPIC, subject=str(base_version))

@@ -52,10 +52,12 @@ class Authenticator:
     async def report_revocation(self, info: TokenInfo, revoked_by: str) -> None:
         """Unlike a sign-out, an admin's revocation of a user's last session stops the schedules."""
         if is_session_token(info) and "analyst" in info.roles and revoked_by != info.user:
-            has_token = partial(self._analyst_tokens.has_valid_token, info.user)
-            await self._schedules.stop_user_schedules(info.user, has_token)
+            end_access = partial(
+                self._analyst_tokens.end_oidc_access, info.user, is_role_lost=False
+            )
+            await self._schedules.stop_user_schedules(info.user, end_access)
 
     def _report_lost_role(self, user: str) -> None:
         """The roles of an earlier session are outdated, but an API token has its own."""
-        has_token = partial(self._analyst_tokens.has_valid_token, user, includes_sessions=False)
-        self._schedules.report_lost_role(user, has_token)
+        end_access = partial(self._analyst_tokens.end_oidc_access, user, is_role_lost=True)
+        self._schedules.report_lost_role(user, end_access)
