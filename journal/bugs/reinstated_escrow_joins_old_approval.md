@@ -1,6 +1,6 @@
 # A renewal added an escrow that the approval had left out
 
-- **Found by:** the fault run, whose checker was then changed to accept it, and again by a model-run test of earlier testers' leads.
+- **Found by:** the fault run, whose checker was then changed to accept it, and again by a model-run test of unconfirmed suspicions.
 - **Symptom:** An officer approved a contract while one of its escrows was revoked. After a reinstatement and an unrelated policy change, a run
   released rows to that escrow.
 - **Cause:** A renewal barred only the escrows that an earlier decision had named.

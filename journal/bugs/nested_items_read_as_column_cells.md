@@ -1,6 +1,6 @@
 # Converting items like columns merged numbers, trimmed bytes and refused JSON
 
-- **Found by:** a model-run test of the fix in `nested-values-loaded-as-null.md`.
+- **Found by:** a model-run test of the fix in `nested_values_loaded_as_null.md`.
 - **Symptom:** NumPy's `[840 978]` loaded as `[840978]`, `[" a ", ""]` as `[b"a", NULL]`, `["1,500", 2.5]` as 1500, and the string `"123"` in a JSON field as a number.
   Refused: float32 vectors in JSON Lines, `0.3333333333333333` in a `JSON[]`, and a JSON object as a map.
 - **Cause:** Items got all of a cell's forms and its trimming, whether or not they had quotes. The test of JSON numbers counted digits. The source's type, not the value, chose between JSON and DuckDB's syntax.
