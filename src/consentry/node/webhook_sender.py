@@ -7,6 +7,7 @@ import asyncio
 import base64
 import hmac
 import logging
+from collections import deque
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
 
@@ -29,6 +30,7 @@ _TAKEOVER_SECONDS = 5.0  # For each node that precedes this one
 _RETRY_SECONDS_MAX = 60.0
 _FAILURE_INTERVAL_SECONDS = 0.2  # Limits the retries that a failing receiver gets from one node
 _FIRST_POST_COUNT_MAX = 4  # At once, per webhook
+_SILENCE_SECONDS = 2.0  # Without any response for so long, a worker starts its next post.
 _DECISION_SECONDS = 0.2  # Reading an outcome earlier would compete with its decision.
 
 _logger = logging.getLogger(__name__)
@@ -58,8 +60,14 @@ class _Delivery:
 class _Queues:
     """Separate, so that no retry delays a new notification."""
 
-    first_posts: asyncio.Queue[_Delivery] = field(default_factory=asyncio.Queue)
+    first_posts: deque[_Delivery] = field(default_factory=deque)
+    first_post_count: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(0))
     retries: asyncio.Queue[_Delivery] = field(default_factory=asyncio.PriorityQueue)
+    response_time: float = 0.0  # Of the receiver's last response, by the event loop's clock
+
+    def add_first_post(self, delivery: _Delivery) -> None:
+        self.first_posts.append(delivery)
+        self.first_post_count.release()
 
 
 class WebhookSender:
@@ -77,38 +85,59 @@ class WebhookSender:
         environment, notification = self._resources.environment, decode(record.value, Notification)
         if (queues := self._queues.get(notification.webhook_id)) is None:
             queues = self._queues[notification.webhook_id] = _Queues()
-            for queue in [queues.retries, *[queues.first_posts] * _FIRST_POST_COUNT_MAX]:
-                self._resources.tasks.start(self._send_queue(queue, queues.retries))
+            for is_retry in [True, *[False] * _FIRST_POST_COUNT_MAX]:
+                self._resources.tasks.start(self._send_queue(queues, is_retry))
         node_count = len(environment.roster.get_member(environment.member).nodes)
         rank = (int(record.key[-8:], 16) + environment.node.index) % node_count
         delay_seconds = rank * _TAKEOVER_SECONDS + _DECISION_SECONDS * (
             "run_ready" in notification.events
         )
         delivery = _Delivery(0, record, Backoff(environment.random, 0.5, _RETRY_SECONDS_MAX))
-        asyncio.get_running_loop().call_later(
-            delay_seconds, queues.first_posts.put_nowait, delivery
-        )
+        asyncio.get_running_loop().call_later(delay_seconds, queues.add_first_post, delivery)
 
-    async def _send_queue(
-        self, queue: asyncio.Queue[_Delivery], retries: asyncio.Queue[_Delivery]
-    ) -> None:
-        resources, loop = self._resources, asyncio.get_running_loop()
+    async def _send_queue(self, queues: _Queues, is_retry: bool) -> None:
+        """Post one at a time while the receiver responds, so that a slow one is not overloaded."""
+        get_time = asyncio.get_running_loop().time
+        posts: set[asyncio.Task[bool]] = set()  # Those that are running
         async with aiohttp.ClientSession(
             timeout=aiohttp.ClientTimeout(_TIMEOUT_SECONDS), cookie_jar=aiohttp.DummyCookieJar()
         ) as session:
             while True:
-                delivery = await queue.get()
-                record = delivery.record
-                try:
-                    if resources.ledger.get_local(CLOSED_PREFIX + record.key) is None:
-                        await self._send_record(session, record)
-                        resources.ledger.publish([resources.create_closure(record.key)])
-                except (UnavailableError, aiohttp.ClientError, TimeoutError, UnicodeError) as error:
-                    _logger.warning("%s was not delivered: %r", record.key, error)
-                    delivery.failure_count += 1
-                    loop.call_later(delivery.backoff.get_next_delay(), retries.put_nowait, delivery)
-                    if queue is retries:
-                        await asyncio.sleep(_FAILURE_INTERVAL_SECONDS)
+                if is_retry:
+                    delivery = await queues.retries.get()
+                else:
+                    await queues.first_post_count.acquire()
+                    # While a post hangs, the newest comes first, since the backlog may hang too.
+                    is_hanging = any(not post.done() for post in posts)
+                    delivery = (deque.pop if is_hanging else deque.popleft)(queues.first_posts)
+                post = self._resources.tasks.start(self._send_delivery(session, delivery, queues))
+                posts.add(post)
+                post.add_done_callback(posts.discard)
+                timeout_seconds = _SILENCE_SECONDS
+                while timeout_seconds > 0 and not post.done():
+                    await asyncio.wait([post], timeout=timeout_seconds)
+                    timeout_seconds = queues.response_time + _SILENCE_SECONDS - get_time()
+                if is_retry and post.done() and not post.result():
+                    await asyncio.sleep(_FAILURE_INTERVAL_SECONDS)
+
+    async def _send_delivery(
+        self, session: aiohttp.ClientSession, delivery: _Delivery, queues: _Queues
+    ) -> bool:
+        """Return False after a failure, for which a retry is scheduled."""
+        resources, record = self._resources, delivery.record
+        try:
+            if resources.ledger.get_local(CLOSED_PREFIX + record.key) is None:
+                await self._send_record(session, record)
+                resources.ledger.publish([resources.create_closure(record.key)])
+        except (UnavailableError, aiohttp.ClientError, TimeoutError, UnicodeError) as error:
+            _logger.warning("%s was not delivered: %r", record.key, error)
+            delivery.failure_count += 1
+            delay_seconds = delivery.backoff.get_next_delay()
+            asyncio.get_running_loop().call_later(
+                delay_seconds, queues.retries.put_nowait, delivery
+            )
+            return False
+        return True
 
     async def _send_record(self, session: aiohttp.ClientSession, record: Record) -> None:
         resources, notification = self._resources, decode(record.value, Notification)
@@ -139,5 +168,6 @@ class WebhookSender:
         async with session.post(
             webhook.url, data=body, headers=headers, allow_redirects=False
         ) as response:
+            self._queues[notification.webhook_id].response_time = asyncio.get_running_loop().time()
             if not 200 <= response.status < 300:
                 raise UnavailableError(f"webhook {webhook.webhook_id} answered {response.status}")

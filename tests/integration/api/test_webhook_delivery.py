@@ -24,6 +24,8 @@ class Handler(BaseHTTPRequestHandler):
     def do_POST(self):
         message = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
         self.server.messages[self.headers["webhook-id"]] = message
+        if message["type"] in self.server.hanging_types:
+            self.server.is_resumed.wait()
         self.send_response(422 if message["type"] in self.server.rejected_types else 204)
         self.end_headers()
 
@@ -44,8 +46,10 @@ def receiver(alliance):
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         server.url = f"http://127.0.0.1:{server.server_port}"
         server.messages, server.rejected_types = {}, ()
+        server.hanging_types, server.is_resumed = (), threading.Event()
         threading.Thread(target=server.serve_forever).start()
         yield server
+        server.is_resumed.set()
         server.shutdown()
     admin = alliance.connect(BANK, "admin")
     for webhook in admin.list_webhooks():
@@ -90,4 +94,16 @@ def test_rejected_notifications_delay_no_other(alliance, receiver):
     alliance.connect(BANK, "officer").revoke(purpose="other", in_advance=True)
     wait_until(lambda: count_messages(receiver, "revocation_acknowledged") == 1)
     receiver.rejected_types = ()
+    wait_until(lambda: admin.list_webhooks()[0].undelivered_count == 0)
+
+
+def test_unanswered_notifications_delay_no_other(alliance, receiver):
+    receiver.hanging_types, admin = ("run_refused",), alliance.connect(BANK, "admin")
+    admin.add_webhook(receiver.url, ["run_refused", "revocation_acknowledged"])
+    for _ in range(90):
+        alliance.connect(BANK).submit(CONTRACT).cancel()
+    wait_until(lambda: count_messages(receiver, "run_refused") >= 12)
+    alliance.connect(BANK, "officer").revoke(purpose="hanging", in_advance=True)
+    wait_until(lambda: count_messages(receiver, "revocation_acknowledged") == 1)
+    receiver.is_resumed.set()
     wait_until(lambda: admin.list_webhooks()[0].undelivered_count == 0)
