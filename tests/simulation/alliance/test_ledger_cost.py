@@ -7,8 +7,9 @@ import pytest
 
 from consentry.consent.approval.validity import PreviewDeliveries
 from consentry.consent.messages import GetCatalog, RequestPermit
+from consentry.consent.webhook_list import WEBHOOK_GROUP
 from consentry.escrow.messages import CancelRun, ExecuteRun
-from consentry.ledger.messages import Accept, Append, LedgerBatch
+from consentry.ledger.messages import Accept, Append, LedgerBatch, ListOpen
 from consentry.model.encoding import encode
 from consentry.wire.consent import Scope
 from tests.support.simulator.alliance.scenarios import start_workload
@@ -19,6 +20,8 @@ from tests.support.simulator.runner import run_simulation
 
 def get_round_name(operation):
     """Name a write by the first component of its first key, and any other round by its type."""
+    if isinstance(operation, ListOpen) and operation.groups == [WEBHOOK_GROUP]:
+        return "ListOpen(webhook)"
     records = [operation.proposal] if isinstance(operation, Accept) else []
     records += operation.records if isinstance(operation, Append) else []
     return records[0].key.partition("/")[0] if records else type(operation).__name__
@@ -68,7 +71,7 @@ def test_owner_needs_one_read_and_three_writes(seed):
                     "permit": calls[owner, RequestPermit],  # One for each download
                 }
             download_count = calls[OWNERS[0], RequestPermit]  # The client may interrupt one.
-            assert counts[REQUESTER].pop("ListOpen", 0) <= 1  # Renews the lease on the webhooks
+            assert counts[REQUESTER].pop("ListOpen(webhook)", 0) <= 1  # Renews the list's lease
             assert counts[REQUESTER].total() <= 8 + 2 * download_count
             del counts[ESCROW]["ReadKeys"]  # One for each chunk after the first
             assert counts[ESCROW].total() <= 3 + 4 * download_count
