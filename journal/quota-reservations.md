@@ -28,3 +28,8 @@ fails when small runs precede large ones. So each reservation is made at the fir
 - **A result** reserves its exact size before it is stored. A run that loses this race has had its inputs released in vain, as it had before.
   Its own retained inputs do not count against it.
 - **A permit** takes a slot in the quota node's index of open permits. Under `max_running` it no longer shares a sync with the rule's decision.
+
+## Windows have no order
+
+After a byte limit is raised, later windows can run before the first ones of 15 waiting schedules. That looked like an effect of the reservations, but each window polls by itself,
+with an interval that grows with its wait. In one run of each, 0.6.0 and this design both released 18 later windows and no first one within 15 s.

@@ -5,10 +5,17 @@ journal/quota-reservations.md.
 """
 
 from consentry.consent.resources.peers import PeerResources
+from consentry.model.errors import UnavailableError
 from consentry.transport.hedging import hedge
 from consentry.transport.interface import Request, ResponseT
 
 _SILENCE_SECONDS = 1.0  # A busy node must stay the only one that grants reservations.
+
+
+def verify_replica_writable(resources: PeerResources) -> None:
+    """Pass a reservation on to the next node if the local replica cannot store closures."""
+    if (error := resources.ledger.get_status().storage_error) is not None:
+        raise UnavailableError(f"node {resources.environment.node} grants no reservation: {error}")
 
 
 async def call_quota_node(resources: PeerResources, request: Request[ResponseT]) -> ResponseT:

@@ -6,7 +6,7 @@ the member's quota node. A member without quotas records and reads nothing.
 
 import asyncio
 import math
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from itertools import islice
@@ -17,7 +17,7 @@ from consentry.consent.approval.policies import Policies
 from consentry.consent.contracts import SignedContract
 from consentry.consent.notifications import notify_requester
 from consentry.consent.permits.open_permits import OpenPermitIndex
-from consentry.consent.quota_node import call_quota_node
+from consentry.consent.quota_node import call_quota_node, verify_replica_writable
 from consentry.consent.release_reservations import ReleaseReservations, Verdict
 from consentry.consent.resources.peers import PeerResources
 from consentry.consent.scopes import get_review_prefix
@@ -113,20 +113,30 @@ class _SlidingSums:
 
     def __init__(self, seconds: float) -> None:
         self.seconds = seconds
-        self._amounts: defaultdict[str, dict[str, tuple[float, int]]] = defaultdict(dict)
+        self._amounts: defaultdict[str, dict[str, tuple[float, int, str]]] = defaultdict(dict)
         self._sums: defaultdict[str, int] = defaultdict(int)
+        self._run_sums: Counter[str] = Counter()  # By run id
 
-    def add_amount(self, requester: str, record: Record, amount: int) -> None:
+    def add_amount(self, requester: str, record: Record, amount: int, run_id: str = "") -> None:
         if record.key not in self._amounts[requester]:
             self.get_sum(requester, record.time)  # Also bounds the memory
-            self._amounts[requester][record.key] = record.time, amount
+            self._amounts[requester][record.key] = record.time, amount, run_id
             self._sums[requester] += amount
+            self._run_sums[run_id] += amount
 
     def get_sum(self, requester: str, now: float) -> int:
         amounts = self._amounts[requester]
         while amounts and amounts[key := next(iter(amounts))][0] <= now - self.seconds:
-            self._sums[requester] -= amounts.pop(key)[1]
+            _, amount, run_id = amounts.pop(key)
+            self._sums[requester] -= amount
+            self._run_sums[run_id] -= amount
+            if not self._run_sums[run_id]:
+                del self._run_sums[run_id]
         return self._sums[requester]
+
+    def get_run_sum(self, run_id: str) -> int:
+        """Return the run's share of the last `get_sum`."""
+        return self._run_sums[run_id]
 
     def has_key(self, requester: str, key: str) -> bool:
         return key in self._amounts[requester]
@@ -266,11 +276,16 @@ class Quotas:
                 return
             request = ReserveStream(run_id, stream_id, byte_count, limit)
             if (verdict := await call_quota_node(resources, request)) == "exhausted":
+                await self._policies.get_policy()  # The local replica may lack a higher limit.
+                if self._find_quota(requester) != quota:
+                    verdict = "wait"
+                    continue
                 if is_scheduled(contract):  # It then waits in `delay_run`.
                     raise OverloadedError(f"{requester} is at its quota of {_RELEASED_BYTES}")
                 raise create_quota_error(resources.member, requester, _RELEASED_BYTES, quota)
 
     def _handle_slot_reservation(self, peer: Peer, request: ReserveRunningSlot) -> bool:
+        verify_replica_writable(self._resources)
         run_id = request.attempt.run_id
         running_ids = self._permits.list_running_ids(get_requester(run_id))
         if run_id not in running_ids and len(running_ids) >= request.limit:
@@ -280,6 +295,7 @@ class Quotas:
         return True
 
     async def _handle_stream_reservation(self, peer: Peer, request: ReserveStream) -> Verdict:
+        verify_replica_writable(self._resources)
         await self._wait_for_usage()
         requester, get_time = get_requester(request.run_id), asyncio.get_running_loop().time
         streams, deadline = self._streams[requester], get_time() + _RESERVATION_WAIT_SECONDS
@@ -296,6 +312,7 @@ class Quotas:
                         self._get_released_bytes(requester),
                         request.limit,
                         get_time(),
+                        self._released_bytes.get_run_sum(request.run_id),
                     )
                     if verdict != "wait":
                         return verdict
@@ -310,7 +327,8 @@ class Quotas:
         if (quota := self._find_quota(requester)) is None:
             return False
         admission = self._resources.ledger.get_local(_get_admission_key(run_id, requester))
-        is_exhausted = self._get_released_bytes(requester) >= _get_run_byte_limit(quota, admission)
+        other_bytes = self._get_released_bytes(requester) - self._released_bytes.get_run_sum(run_id)
+        is_exhausted = other_bytes >= _get_run_byte_limit(quota, admission)
         return is_exhausted and run_id not in self._permits.list_running_ids(requester)
 
     def _find_quota(self, requester: str) -> Quota | None:
@@ -320,6 +338,8 @@ class Quotas:
         quota = self._find_quota(requester)
         if quota is None or quota.max_running is None:
             return _WAITING_COUNT_MAX
+        if self._resources.ledger.get_status().storage_error is not None:
+            return 1  # The local replica keeps closed permits open, so only the quota node decides.
         run_ids = self._permits.list_running_ids(requester)
         return 1 if run_id in run_ids else quota.max_running - len(run_ids)
 
@@ -364,7 +384,7 @@ class Quotas:
         if release.kind == "release":
             requester = get_requester(release.run_id)
             byte_count = decode(closure.value, ReleaseClosure).byte_count
-            self._released_bytes.add_amount(requester, closure, byte_count)
+            self._released_bytes.add_amount(requester, closure, byte_count, release.run_id)
             self._streams[requester].close_stream(release.stream_id or "")
             self._stream_closed.set()
             self._stream_closed.clear()  # The current waiters still wake.

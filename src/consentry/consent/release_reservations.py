@@ -27,14 +27,21 @@ class ReleaseReservations:
         released_bytes: int,
         limit: float,
         now: float,
+        run_bytes: int = 0,
     ) -> Verdict:
-        """`released_bytes` is the size of the closed streams."""
+        """`released_bytes` is the size of the closed streams, and `run_bytes` that of the run's.
+
+        Both come from the ledger, so they outlast a failover and the gap between two attempts.
+        """
         if stream_id in self._streams:
             return "granted"
-        if released_bytes < limit and self._finishing_run_id not in self._active_times:
+        used_bytes = released_bytes + sum(item[1] for item in self._streams.values())
+        # If the other runs have used less than `limit`, the whole excess is that of this run.
+        is_below_limit = min(released_bytes, used_bytes - run_bytes) < limit
+        if is_below_limit and self._finishing_run_id not in self._active_times:
             self._finishing_run_id = None
-        if released_bytes + sum(item[1] for item in self._streams.values()) >= limit:
-            if self._finishing_run_id is None and run_id in self._active_times:
+        if used_bytes >= limit:
+            if self._finishing_run_id is None and (run_bytes or run_id in self._active_times):
                 self._finishing_run_id = run_id
             if run_id != self._finishing_run_id:
                 return "wait" if released_bytes < limit else "exhausted"

@@ -153,8 +153,11 @@ class Ledger(Protocol):
         keys whose second component is a digest that starts with these digits.
         """
 
-    async def catch_up(self) -> None:
-        """Try briefly to copy each acknowledged record that the local replica lacks."""
+    async def catch_up(self) -> bool:
+        """Try briefly to copy each acknowledged record that the local replica lacks.
+
+        Return False if it may still lack one, as after a timeout or with a full disk.
+        """
 
     def expedite_operations(self) -> AbstractContextManager[None]:
         """Return a context during which this node sends each operation at once to all replicas."""

@@ -128,12 +128,13 @@ class ReplicatedLedger:
         self._clock = clock
         self._main_task = asyncio.create_task(self._run(clock))
 
-    async def catch_up(self) -> None:
+    async def catch_up(self) -> bool:
         """Try briefly to copy the records that this replica has missed."""
         if self.is_active:
             with suppress(TimeoutError):
                 async with asyncio.timeout(CALL_TIMEOUT_SECONDS):
-                    await self._anti_entropy.catch_up()
+                    return await self._anti_entropy.catch_up()
+        return False
 
     async def send_handoff(self) -> tuple[NodeId, ...]:
         """Prepare a clean stop. Return the peers that suffice for the next recovery, if any."""

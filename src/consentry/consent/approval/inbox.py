@@ -47,12 +47,15 @@ def _decode_review(record: Record) -> tuple[float, ReviewSummary | None, tuple[s
     return review.expires_at, review.summary, (decision_key, *revocation_keys)
 
 
-async def iter_review_pages(ledger: Ledger) -> AsyncIterator[list[Record]]:
+async def iter_review_pages(
+    ledger: Ledger, group: str = REVIEW_GROUP
+) -> AsyncIterator[list[Record]]:
     """Yield all open reviews, without blocking the event loop of any node."""
-    if ledger.count_open_local(REVIEW_GROUP) <= _MAJORITY_READ_COUNT_MAX:
-        yield await ledger.list_open(REVIEW_GROUP)
+    is_short = ledger.count_open_local(group) <= _MAJORITY_READ_COUNT_MAX
+    if is_short or not await ledger.catch_up():
+        yield await ledger.list_open(group)
     else:
-        async for page in ledger.iter_open_local(REVIEW_GROUP):
+        async for page in ledger.iter_open_local(group):
             yield page
 
 
@@ -68,12 +71,17 @@ class Inbox:
         """Yield the time, id and summary of each contract that is pending by the local replica."""
         ledger, now = self._resources.ledger, self._resources.environment.get_time()
         await self._reviews.ensure_loaded()
+        open_ids: set[str] | None = None  # By a majority, since the local replica may lack closures
         if ledger.count_open_local(REVIEW_GROUP) <= _MAJORITY_READ_COUNT_MAX:
+            open_ids = set()
             for record in await ledger.list_open(REVIEW_GROUP):
                 self._reviews.add_review(record)
+                open_ids.add(record.key.split("/")[1])
         has_record = cache(lambda key: ledger.get_local(key) is not None)
         while page := self._reviews.list_page(cursor, _REVIEWS_PER_STEP):
             for (time, contract_id), record in page:
+                if open_ids is not None and contract_id not in open_ids:
+                    continue
                 expires_at, summary, ending_keys = _decode_review(record)
                 summary = summary or summarize_review(
                     (await self._contracts.get_contract(contract_id)).contract

@@ -42,7 +42,7 @@ from consentry.policy.document import Policy
 from consentry.policy.evaluation import evaluate_limits
 from consentry.policy.expressions import list_string_literals, remove_comments
 from consentry.protocol.approving import get_coverage_end, is_covered
-from consentry.runtime.tasks import wait_for_first
+from consentry.runtime.tasks import gather_or_cancel, wait_for_first
 from consentry.wire.consent import MEMBER_SCOPE_KINDS, Scope
 from consentry.wire.records import (
     ReviewRecord,
@@ -247,15 +247,15 @@ class Coverage:
             reviewed = decode(record.value, ReviewRecord).scopes
             return not reviewed or any(item.scope == scope for item in reviewed)
 
+        groups = (DEFERRED_REVIEW_GROUP, REVIEW_GROUP)
         if scope is not None and scope.kind == "contract":
             prefix = get_review_prefix(scope.name)
-            add_reviews(ledger.list_open_local(DEFERRED_REVIEW_GROUP, prefix))
-            add_reviews(await ledger.list_open(REVIEW_GROUP, prefix))
+            for records in await gather_or_cancel(ledger.list_open(g, prefix) for g in groups):
+                add_reviews(records)
         else:
-            async for page in ledger.iter_open_local(DEFERRED_REVIEW_GROUP):
-                add_reviews(filter(may_have_scope, page))
-            async for page in iter_review_pages(ledger):
-                add_reviews(filter(may_have_scope, page))
+            for group in groups:
+                async for page in iter_review_pages(ledger, group):
+                    add_reviews(filter(may_have_scope, page))
         return reviews
 
     def _has_ended(self, review: Record, scope: Scope, ignored_scope: Scope | None) -> bool:

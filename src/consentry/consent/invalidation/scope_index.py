@@ -5,6 +5,7 @@ from collections.abc import Iterable
 
 from consentry.consent.approval.approvals import REVIEW_GROUP
 from consentry.consent.approval.dependencies import read_links
+from consentry.consent.approval.inbox import iter_review_pages
 from consentry.consent.approval.index_records import create_index_records, get_scope_use_prefix
 from consentry.consent.contracts import Contracts
 from consentry.consent.resources.ledger import LedgerResources
@@ -51,7 +52,7 @@ class ScopeIndex:
         resources, ledger = self._resources, self._resources.ledger
         is_final = resources.versions.get_active_version() >= _INDEX_VERSION
         # Reviews come first, since one that is closed meanwhile has become an approval.
-        async for page in ledger.iter_open_local(REVIEW_GROUP):
+        async for page in iter_review_pages(ledger):
             await self._append_missing([await self._index_review(record) for record in page])
         cursor = (resources.environment.get_time(), "")
         async for page in resources.iter_pages(COVERAGE_TOPIC, cursor=cursor):

@@ -66,7 +66,7 @@ class ObjectStore:
             group: SharedOperation(resources.tasks, partial(self._read_objects, group))
             for group in _LOCAL_GROUPS
         }
-        self._catch_up = SharedOperation(resources.tasks, resources.ledger.catch_up)
+        self._current_index = SharedOperation(resources.tasks, self._read_current_index)
 
     def start(self) -> None:
         ledger, tasks = self._resources.ledger, self._resources.tasks
@@ -103,10 +103,10 @@ class ObjectStore:
         return [item for objects in listings for item in objects]
 
     async def get_index(self, *, is_current: bool = False) -> HostedIndex:
-        """With `is_current`, first copy the records that this replica has not received yet."""
+        """With `is_current` or a failed disk, the index reflects every acknowledged record."""
         await self._is_indexed.wait()
-        if is_current:
-            await self._catch_up.join_next_run()
+        if is_current or self._resources.ledger.get_status().storage_error is not None:
+            return await self._current_index.join_next_run()
         return self._index
 
     async def iter_results(
@@ -124,7 +124,8 @@ class ObjectStore:
 
     async def iter_expired_results(self, now: float) -> AsyncIterator[list[StoredResult]]:
         """Yield pages of the results that the local replica lists although they have expired."""
-        ledger, index = self._resources.ledger, await self.get_index()
+        await self._is_indexed.wait()
+        ledger, index = self._resources.ledger, self._index
         keys = list(index.list_expired_results(now))
         for offset in range(0, len(keys), _DELETION_BATCH_SIZE):
             page = []
@@ -204,6 +205,18 @@ class ObjectStore:
 
     async def _read_objects(self, group: str) -> list[LocalObject]:
         return list(map(self._decode_object, await self._resources.ledger.list_open(group)))
+
+    async def _read_current_index(self) -> HostedIndex:
+        """If the local replica cannot catch up, build a temporary index by majority reads."""
+        if await self._resources.ledger.catch_up():
+            return self._index
+        index = HostedIndex()
+        for item in await self.list_objects():
+            index.add_object(item)
+        async for page in self.iter_results():
+            for result in page:
+                index.add_object(result)
+        return index
 
     async def _load_index(self) -> None:
         async for page in self._resources.ledger.iter_open_local(RESULT_GROUP):

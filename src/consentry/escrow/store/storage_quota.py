@@ -7,7 +7,7 @@ from typing import ClassVar
 from consentry.consent.approval.policies import Policies
 from consentry.consent.contracts import SignedContract
 from consentry.consent.permits.attempts import MemberUnavailableError
-from consentry.consent.quota_node import call_quota_node
+from consentry.consent.quota_node import call_quota_node, verify_replica_writable
 from consentry.consent.quotas import create_quota_error, find_local_quota, is_scheduled
 from consentry.consent.resources.peers import PeerResources
 from consentry.escrow.store.object_store import ObjectStore
@@ -73,12 +73,17 @@ class StorageQuota:
         """Raise if concurrent runs have reached the limit. A window then stalls."""
         member, requester = self._resources.member, contract.requester
         quota = find_local_quota(self._resources.ledger, self._policies, requester)
-        if quota is None or quota.max_stored_bytes is None:
-            return
-        limit = quota.get_limit(_NAME) - (self._retained_bytes.get(run_id) or 0)
-        request = ReserveStorage(requester, blob.blob_id, blob.byte_count, limit)
-        if await call_quota_node(self._resources, request):
-            return
+        while True:
+            if quota is None or quota.max_stored_bytes is None:
+                return
+            limit = quota.get_limit(_NAME) - (self._retained_bytes.get(run_id) or 0)
+            request = ReserveStorage(requester, blob.blob_id, blob.byte_count, limit)
+            if await call_quota_node(self._resources, request):
+                return
+            current = await self._policies.get_policy()  # The local replica may lack it.
+            if (current_quota := find_quota(current.policy.quotas, requester)) == quota:
+                break
+            quota = current_quota
         await self._store.get_index(is_current=True)  # So that `admit_run` stops the next attempt
         if is_scheduled(contract):
             raise MemberUnavailableError(f"{requester} is at its quota of {_NAME}", member)
@@ -86,6 +91,7 @@ class StorageQuota:
 
     async def _handle_reservation(self, peer: Peer, request: ReserveStorage) -> bool:
         resources, key = self._resources, get_result_key(request.result_id)
+        verify_replica_writable(resources)
         for is_current in (False, True):
             index = await self._store.get_index(is_current=is_current)
             now = asyncio.get_running_loop().time()

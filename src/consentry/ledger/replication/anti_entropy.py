@@ -47,8 +47,8 @@ class AntiEntropy:
         if node not in self._pulls and self._replica.is_active:
             self._pulls[node] = asyncio.create_task(self._pull(node))
 
-    async def catch_up(self) -> None:
-        """Pull from enough peers to have every acknowledged record, or from all that answer."""
+    async def catch_up(self) -> bool:
+        """Pull from enough peers to have every acknowledged record. Return False if too few do."""
         remaining_count = len(self._clients) // 2
         tasks = TaskSet()
         try:
@@ -58,9 +58,10 @@ class AntiEntropy:
                 with contextlib.suppress(ConsentryError):
                     await pull
                     if not (remaining_count := remaining_count - 1):
-                        return
+                        break
         finally:
             tasks.cancel()
+        return remaining_count <= 0
 
     async def handle_notify(self, peer: Peer, request: LedgerNotify) -> None:
         self._replica.verify_active()
