@@ -20,6 +20,7 @@ from consentry.model.encoding import decode, encode
 from consentry.model.errors import (
     AuthenticationError,
     ConflictError,
+    InvalidRequestError,
     NotFoundError,
     UnavailableError,
 )
@@ -103,6 +104,19 @@ def create_bootstrap_tokens(
 def add_admin_token(directory: Path, token: str) -> None:
     """Let the node in `directory` accept `token`, unless its ledger has a record of that token."""
     _add_bootstrap_tokens(directory, [_describe_bootstrap_token(token, "admin", ["admin"])])
+
+
+def copy_bootstrap_tokens(sources: Iterable[Path], destination: Path) -> None:
+    """Copy the first valid token file of `sources`. Raise if there are only invalid ones."""
+    errors = []
+    for source in sources:
+        try:
+            if tokens := _read_bootstrap_tokens(source):
+                return _add_bootstrap_tokens(destination, tokens)
+        except InvalidRequestError as error:
+            errors.append(error)
+    if errors:
+        raise errors[0]
 
 
 def _describe_bootstrap_token(token: str, user: str, roles: Iterable[Role]) -> TokenInfo:

@@ -21,7 +21,7 @@ from consentry.model.errors import ConflictError, InvalidRequestError
 from consentry.model.files import read_versioned_file, sync_parent, sync_tree, write_versioned_file
 from consentry.model.identity import Roster
 from consentry.model.membership import compute_member_fingerprint, is_successor
-from consentry.node.authentication import BOOTSTRAP_FILE_NAME
+from consentry.node.authentication import BOOTSTRAP_FILE_NAME, copy_bootstrap_tokens
 from consentry.node.backup import list_missing_files
 from consentry.node.config import (
     BLOB_DIRECTORY_NAME,
@@ -157,7 +157,8 @@ def _write_nodes(identity: MemberIdentity, sources: Sequence[Path], output: Path
         write_node_directory(node, identity, index, roster, is_first_start=False)
     first, *others = nodes
     names = [BLOB_DIRECTORY_NAME, ARCHIVE_DIRECTORY_NAME]
-    _copy_files(sources[0], first, [f"{LEDGER_FILE_NAME}*", BOOTSTRAP_FILE_NAME])
+    _copy_files(sources[0], first, [f"{LEDGER_FILE_NAME}*"])
+    copy_bootstrap_tokens(sources, first)
     if states[sources[0]].is_corrupt:  # The merge then takes those records from another node.
         with closing(open_database(first / LEDGER_FILE_NAME, len(sources))) as database:
             database.apply_log()

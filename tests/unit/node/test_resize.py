@@ -13,7 +13,8 @@ from consentry.ledger.interface import Record
 from consentry.ledger.replication.history import History
 from consentry.ledger.storage.database import open_database
 from consentry.ledger.storage.store import Store
-from consentry.model.errors import ConflictError
+from consentry.model.errors import ConflictError, InvalidRequestError
+from consentry.node.authentication import BOOTSTRAP_FILE_NAME, create_bootstrap_tokens
 from consentry.node.member_directory import MemberDirectory
 from consentry.node.provisioning import Endpoint
 from consentry.node.resize import resize_member
@@ -126,6 +127,25 @@ def test_intact_copy_replaces_a_corrupt_record(member, sources, indexes, assignm
         corrupt_record(sources[index], KEYS[index], assignment)
     resize_member(member, sources, ENDPOINTS, member.path / "new")
     assert_output_has_keys(member.path / "new", KEYS)
+
+
+@pytest.mark.parametrize("corrupt_count", [1, 2])
+def test_intact_copy_replaces_a_corrupt_token_file(member, sources, corrupt_count):
+    create_bootstrap_tokens(sources, {"admin": ["admin"]})
+    expected = (sources[0] / BOOTSTRAP_FILE_NAME).read_bytes()
+    for source in sources[:corrupt_count]:
+        (source / BOOTSTRAP_FILE_NAME).write_bytes(expected.replace(b":", b";", 1))
+    resize_member(member, sources, ENDPOINTS, member.path / "new")
+    paths = member.path.glob(f"new/node_*/{BOOTSTRAP_FILE_NAME}")
+    assert [path.read_bytes() for path in paths] == [expected] * len(ENDPOINTS)
+
+
+def test_token_file_without_an_intact_copy_fails_the_resize(member, sources):
+    for source in sources:
+        (source / BOOTSTRAP_FILE_NAME).write_text("{")
+    with pytest.raises(InvalidRequestError, match=BOOTSTRAP_FILE_NAME):
+        resize_member(member, sources, ENDPOINTS, member.path / "new")
+    assert all((source / "node.toml").exists() for source in sources)
 
 
 def test_record_without_an_intact_copy_fails_the_resize(member, sources):
