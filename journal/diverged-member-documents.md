@@ -27,5 +27,6 @@ Only the chosen one was built.
 - `rotate-keys` and `revoke-node` merge the key lists, and rotate again. Of two keys with one id, the earlier one verifies.
 - The version jumps to the minutes since 1970 if a node is recovering, a hold is later than the latest key, or no peer has confirmed the
   last version. A fixed step would collide after two restores from one backup.
+- An undetected rollback shows none of those signs at first, so a [repeated command](bugs/repeated_revocation_never_skips_versions.md) checks again after its wait.
 
 A peer on 0.6.0 still adopts any higher version, so a held member compares before it announces.

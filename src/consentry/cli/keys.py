@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from consentry.cli.common import EXIT_PENDING, get_profile_path, print_fields, print_result
 from consentry.client.blocking import Client, connect
-from consentry.client.profile import PROFILE_VARIABLE, load_profile, write_profile
+from consentry.client.profile import PROFILE_VARIABLE, Profile, load_profile, write_profile
 from consentry.model.errors import (
     ConflictError,
     ConsentryError,
@@ -28,7 +28,7 @@ from consentry.node.provisioning import MemberIdentity
 _UNAVAILABLE_ERRORS = (UnavailableError, TimeoutError)
 _REQUEST_TIMEOUT_SECONDS = 10.0
 _CONFIRMATION_WAIT_SECONDS = 3.0
-_ROUND_COUNT_MAX = 4  # Each further one follows the discovery of a version that a restore has lost
+_ROUND_COUNT_MAX = 5  # Each further one follows the discovery of a version that a restore has lost
 
 
 def rotate_member_keys(
@@ -42,33 +42,56 @@ def rotate_member_keys(
     if profile.member != identity.name:
         raise InvalidRequestError(f"the profile is of {profile.member}, not of {identity.name}")
     revoked = set(revoked_indexes)
-    is_repeated = revoked <= set(identity.unissued_indexes) if revoked else identity.is_rotating
-    if is_repeated or identity.is_rotating:
+    long_timeout_seconds = max(timeout_seconds, _REQUEST_TIMEOUT_SECONDS)
+
+    def connect_nodes(*node_urls: str, timeout_seconds: float = long_timeout_seconds) -> Client:
+        node_profile = replace(profile.add_revocations(identity.info), urls=node_urls)
+        client = connect(node_profile, timeout_seconds=timeout_seconds)
+        return click.get_current_context().with_resource(client)
+
+    def is_serving(url: str) -> bool:
+        with suppress(ConsentryError, TimeoutError):
+            connect_nodes(url, timeout_seconds=_REQUEST_TIMEOUT_SECONDS).get_key_status()
+            return True
+        return False
+
+    try:
+        statuses = [connect_nodes(*_list_status_urls(identity, profile, revoked)).get_key_status()]
+    except _UNAVAILABLE_ERRORS as error:
+        identity.check_revocable(revoked)
+        raise UnavailableError(
+            f"start the nodes, or pass a --profile with their current URLs: {error}"
+        ) from None
+    stored_identity = identity
+    identity = _follow_addresses(identity, statuses[0].document, revoked, is_serving)
+    pending_indexes = set(identity.revoked_indexes).intersection(identity.unissued_indexes)
+    is_repeated = revoked <= pending_indexes if revoked else identity.is_rotating
+    if is_repeated or stored_identity.is_rotating:
         revoked.update(identity.revoked_indexes)
+    needs_new_keys = not is_repeated or identity is not stored_identity
     identity.check_revocable(revoked)
     urls = {index: url for index, url in enumerate(identity.api_urls) if index not in revoked}
 
-    def connect_nodes(*node_urls: str) -> Client:
-        client = connect(replace(profile, urls=node_urls), timeout_seconds=_REQUEST_TIMEOUT_SECONDS)
-        return click.get_current_context().with_resource(client)
-
-    def call_nodes(call: Callable[[int, Client], object]) -> list[int]:
-        """Return the indexes of the nodes that failed. Only a revocation continues without them."""
-        failed_indexes = []
+    def call_nodes(call: Callable[[int, Client], object]) -> dict[int, Exception]:
+        """Return the errors by node index. Only a revocation continues without a node."""
+        errors: dict[int, Exception] = {}
+        node_timeout_seconds = _REQUEST_TIMEOUT_SECONDS if revoked else long_timeout_seconds
         for index, url in urls.items():
             try:
-                call(index, connect_nodes(url))
-            except _UNAVAILABLE_ERRORS as error:
-                failed_indexes.append(index)
-                if not revoked:
+                call(index, connect_nodes(url, timeout_seconds=node_timeout_seconds))
+            except (ConsentryError, TimeoutError) as error:
+                if not revoked and isinstance(error, _UNAVAILABLE_ERRORS):
                     raise UnavailableError(
                         f"start, replace or revoke node {index}, and repeat the command: {error}"
                     ) from None
-        return failed_indexes
+                if not revoked or isinstance(error, ConflictError):
+                    raise
+                errors[index] = error
+        return errors
 
     def fetch_statuses() -> list[KeyStatus]:
         """A revocation waits for no single node."""
-        statuses = [client.get_key_status()] if revoked else []
+        statuses = [connect_nodes(*urls.values()).get_key_status()] if revoked else []
         if not revoked:
             call_nodes(lambda _, node: statuses.append(node.get_key_status()))
         return statuses
@@ -82,48 +105,69 @@ def rotate_member_keys(
     )
     if not is_confirmed:
         click.confirm("Continue?", abort=True, err=True)
-    client = connect_nodes(*urls.values())
-    statuses = fetch_statuses()
+    if not revoked:
+        statuses = fetch_statuses()
     for status in statuses:
-        _check_endpoints(identity, status.document, have_all_answered=not revoked)
+        _check_node_count(identity, status.document)
+    has_new_keys = False
     for _ in range(_ROUND_COUNT_MAX):
         current = identity.follow_documents(
             document for item in statuses for document in (item.document, *item.diverged_documents)
         )
-        if current is not identity or not is_repeated:
+        if current is not identity or needs_new_keys:
             if any(item.may_be_outdated for item in statuses):
                 current = current.skip_lost_versions()
             member_directory.store_identity(identity := current.add_keys(revoked))
-        profile = profile.add_revocations(identity.info)
+            has_new_keys = True
         if (admin_path := member_directory.admin_profile_path).exists():
             admin_profile = load_profile(admin_path)
-            if (updated_profile := admin_profile.add_revocations(identity.info)) != admin_profile:
+            updated_profile = admin_profile.add_revocations(identity.info)
+            if identity.endpoints != stored_identity.endpoints:
+                updated_profile = replace(updated_profile, urls=tuple(identity.api_urls))
+            if updated_profile != admin_profile:
                 write_profile(admin_path, updated_profile)
         try:
             if identity.is_rotating:
+                client = connect_nodes(*urls.values(), timeout_seconds=_REQUEST_TIMEOUT_SECONDS)
                 with suppress(*_UNAVAILABLE_ERRORS):  # Nodes with ended keys may form no majority.
                     client.publish_member_document(identity.info, _CONFIRMATION_WAIT_SECONDS)
-            missed_indexes = call_nodes(partial(_install_credentials, identity))
+            errors = call_nodes(partial(_install_credentials, identity))
             if identity.is_rotating:
                 member_directory.store_identity(identity := identity.retire_keys())
+            client = connect_nodes(*urls.values())
             status = _wait_for_confirmations(client, identity.info, timeout_seconds)
         except ConflictError:  # A node may have learned a lost version meanwhile.
             statuses = fetch_statuses()
             if identity.follow_documents(item.document for item in statuses) is identity:
                 raise
             continue
-        if not status.diverged_documents:
+        # Peers refuse the keys of the earlier call forever if a restore has lost later versions.
+        needs_new_keys = not has_new_keys and status.may_be_outdated
+        if not (status.diverged_documents or (needs_new_keys and status.unconfirmed_members)):
             break
         statuses = [status]
     else:
         raise ConflictError("other members have keys that identity.json lacks; repeat the command")
+    unreplaced_indexes = revoked | {
+        index
+        for index, error in errors.items()
+        if index in identity.unissued_indexes or f"of node {index} was revoked" in str(error)
+    }
+    missed_indexes = sorted(errors.keys() - unreplaced_indexes)
     is_complete = not (status.unconfirmed_members or missed_indexes)
     if is_complete:
-        member_directory.store_identity(replace(identity, revoked_indexes=(), unissued_indexes=()))
-    steps = [f"Start node {index}, which still lacks its new keys." for index in missed_indexes]
+        unissued_indexes = tuple(sorted(unreplaced_indexes))
+        member_directory.store_identity(
+            replace(identity, revoked_indexes=(), unissued_indexes=unissued_indexes)
+        )
+    steps = [
+        f"Start node {index}, which still lacks its new keys ({errors[index]})."
+        for index in missed_indexes
+    ]
     if status.unconfirmed_members:
         steps.append("The nodes keep announcing the keys; `consentry health` shows to whom.")
     if revoked:
+        names = ", ".join(f"{identity.name}/{index}" for index in sorted(unreplaced_indexes))
         steps.append(f"Run `consentry member replace-node` for {names}.")
         steps.append(
             "Replace each user's profile with `consentry token create --output`, and revoke the "
@@ -150,17 +194,47 @@ def rotate_member_keys(
         click.get_current_context().exit(EXIT_PENDING)
 
 
-def _check_endpoints(
-    identity: MemberIdentity, document: MemberInfo, *, have_all_answered: bool
-) -> None:
-    """Refuse to announce the addresses of an identity from before a move or a resize."""
+def _list_status_urls(
+    identity: MemberIdentity, profile: Profile, revoked: Collection[int]
+) -> list[str]:
+    """The URLs of `profile` come last, for an identity from before a move or a resize."""
+    is_resuming = identity.is_rotating or set(revoked) <= set(identity.revoked_indexes)
+    excluded = {*revoked, *(identity.revoked_indexes if revoked and is_resuming else ())}
+    urls = [url for index, url in enumerate(identity.api_urls) if index not in excluded]
+    for index, url in enumerate(profile.urls):
+        if index not in excluded and url not in identity.api_urls:
+            urls.append(url)
+    if not urls:
+        identity.check_revocable(excluded)
+    return urls
+
+
+def _follow_addresses(
+    identity: MemberIdentity,
+    document: MemberInfo,
+    revoked: Collection[int],
+    is_serving: Callable[[str], bool],
+) -> MemberIdentity:
+    """Adopt a move or a resize that `identity` precedes, unless it has moved the node itself."""
     nodes = identity.info.nodes
     if document.version < max(identity.version, 2) or document.nodes == nodes:
-        return
-    if not have_all_answered or len(document.nodes) != len(nodes):
+        return identity
+    kept_indexes = [
+        index
+        for index, url in enumerate(identity.api_urls)
+        if len(nodes) == len(document.nodes)
+        and nodes[index] not in document.nodes
+        and index not in revoked
+        and is_serving(url)
+    ]
+    return identity.follow_addresses(document, kept_indexes)
+
+
+def _check_node_count(identity: MemberIdentity, document: MemberInfo) -> None:
+    if document.version >= identity.version and len(document.nodes) != len(identity.endpoints):
         raise ConflictError(
-            f"identity.json has other addresses than version {document.version} of the "
-            "member's document; use a later backup of it, or correct its `endpoints`"
+            f"version {document.version} of the member's document has {len(document.nodes)} "
+            f"node(s), not {len(identity.endpoints)}; stop the nodes from before the resize"
         )
 
 

@@ -31,9 +31,10 @@ from consentry.node.certificates import (
 from consentry.node.config import ListenAddresses, MemberSecrets
 from consentry.node.credentials import NodeCredentials, seal_credentials
 from consentry.node.roster_store import check_member, write_bootstrap_roster
-from consentry.transport.addresses import join_address
+from consentry.transport.addresses import join_address, split_address
 
 _SEALED_KEY_COUNT = 4  # Each ciphertext contains the document, which has up to 32 KiB
+_WILDCARD_HOSTS = ("0.0.0.0", "::")
 _SKIPPED_VERSION_MAX = 9 * 10**7  # Versions end at 10**8
 
 
@@ -75,7 +76,7 @@ class MemberIdentity(Struct, frozen=True):
     signature: bytes = b""
     signing_keys: tuple[bytes, ...] = ()  # Of each node's latest key; empty if they share one
     revoked_indexes: tuple[int, ...] = ()  # Until their revocation is acknowledged
-    unissued_indexes: tuple[int, ...] = ()  # Those of them whose latest key no node has received
+    unissued_indexes: tuple[int, ...] = ()  # Revoked, and no node has received their latest key
 
     def __repr__(self) -> str:
         return f"MemberIdentity(name={self.name!r})"
@@ -136,12 +137,13 @@ class MemberIdentity(Struct, frozen=True):
 
     def record_replacement(self, index: int) -> "MemberIdentity":
         """Note that a new node gets the latest key of `index`, which a revocation must then end."""
+        unissued_indexes = tuple(item for item in self.unissued_indexes if item != index)
         if index not in self.revoked_indexes:
-            return self
+            return structs.replace(self, unissued_indexes=unissued_indexes)
         return self._sign_version(  # The version also outdates every backup of this identity.
             self._next_version,
             revoked_indexes=tuple(item for item in self.revoked_indexes if item != index),
-            unissued_indexes=tuple(item for item in self.unissued_indexes if item != index),
+            unissued_indexes=unissued_indexes,
         )
 
     def skip_lost_versions(self) -> "MemberIdentity":
@@ -170,6 +172,8 @@ class MemberIdentity(Struct, frozen=True):
         revoked_indexes: Collection[int],
     ) -> "MemberIdentity":
         signing_keys, new_keys = _create_node_keys(len(endpoints), self._next_version)
+        # Only a revocation proceeds without the nodes that still await their replacement.
+        unissued_indexes = {*revoked_indexes, *self.unissued_indexes} if revoked_indexes else ()
         return self._sign_version(
             self._next_version,
             endpoints=endpoints,
@@ -177,7 +181,7 @@ class MemberIdentity(Struct, frozen=True):
             signing_keys=signing_keys,
             secrets=structs.replace(self.secrets, data_key=secrets.token_bytes(32)),
             revoked_indexes=tuple(sorted(revoked_indexes)),
-            unissued_indexes=tuple(sorted(revoked_indexes)),
+            unissued_indexes=tuple(sorted(unissued_indexes)),
         )
 
     def retire_keys(self) -> "MemberIdentity":
@@ -206,16 +210,48 @@ class MemberIdentity(Struct, frozen=True):
         unknown = [item for item in documents if not is_successor(info, item)]
         if not unknown:
             return self
+        return self._merge_documents(unknown, self.endpoints)
+
+    def follow_addresses(
+        self, document: MemberInfo, kept_indexes: Collection[int]
+    ) -> "MemberIdentity":
+        """Return a base for `add_keys` with the nodes of `document`, except for `kept_indexes`."""
+        endpoints = tuple(
+            self.endpoints[index] if index in kept_indexes else self._derive_endpoint(address)
+            for index, address in enumerate(document.nodes)
+        )
+        identity = self._merge_documents([document], endpoints)
+        if len(endpoints) == len(self.endpoints):
+            return identity
+        return structs.replace(identity, revoked_indexes=(), unissued_indexes=())
+
+    def _derive_endpoint(self, address: NodeAddress) -> Endpoint:
+        """A document has no API port, which follows the data port, and no `listen_host`."""
+        for endpoint, known_address in zip(self.endpoints, self.info.nodes, strict=True):
+            if known_address == address:
+                return endpoint
+        host, peer_port = split_address(address.peer_address)
+        _, data_port = split_address(address.data_address)
+        listen_host = self.endpoints[0].listen_host
+        listen_host = listen_host if listen_host in _WILDCARD_HOSTS else None
+        return Endpoint(host, peer_port, data_port, data_port + 1, listen_host)
+
+    def _merge_documents(
+        self, unknown: Sequence[MemberInfo], endpoints: tuple[Endpoint, ...]
+    ) -> "MemberIdentity":
+        info = self.info
         for document in unknown:
             verify_member_document(document, info)
         version = max(item.version for item in (info, *unknown))
         keys = tuple(  # A lost resize has had other nodes.
             structs.replace(key, end_version=key.end_version or version + 1)
-            if key.index >= len(self.endpoints)
+            if key.index >= len(endpoints)
             else key
             for key in merge_keys([info, *unknown])
         )
-        return structs.replace(self, version=version, keys=keys[-KEY_COUNT_MAX:])
+        return structs.replace(
+            self, endpoints=endpoints, version=version, keys=keys[-KEY_COUNT_MAX:]
+        )
 
     def get_node_secrets(self, index: int) -> MemberSecrets:
         if not self.signing_keys:
