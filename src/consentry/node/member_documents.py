@@ -163,19 +163,18 @@ class MemberDocuments:
     async def _announce(self, member: str, document: MemberInfo) -> None:
         resources = self._resources
         backoff = Backoff(resources.environment.random, 0.1, _RETRY_SECONDS_MAX)
-        may_have_diverged = bool(resources.hold.epoch)  # Release 0.6.0 adopts any later version.
         while self._roster_store.get_own_document() == document:
             if member not in resources.environment.roster or self._has_confirmed(member, document):
                 return
             key = get_sequence_key(self._get_confirmation_prefix(member), document.version)
             request = AnnounceDocument(document, self._get_confirmed_version(member))
-            try:
-                if may_have_diverged:
-                    await self._fetch_documents(member)
+            with suppress(ConsentryError):
+                # Release 0.6.0 adopts any later version, and a rollback may still be undetected.
+                await self._fetch_documents(member, is_own_only=True)
+                if self._roster_store.get_own_document() != document:
+                    return  # The comparison was with its successor.
                 await call_member(resources.transport, member, request, affinity=_AFFINITY)
                 return await resources.ledger.append([resources.create_record(key, None)])
-            except ConsentryError as error:
-                may_have_diverged |= isinstance(error, ConflictError)
             await backoff.sleep()
 
     def _has_confirmed(self, member: str, document: MemberInfo) -> bool:
@@ -215,14 +214,16 @@ class MemberDocuments:
             if document.version > request.versions.get(document.verify_key, document.version)
         )
 
-    async def _fetch_documents(self, member: str) -> None:
+    async def _fetch_documents(self, member: str, *, is_own_only: bool = False) -> None:
         """Any member can supply any document, since its root has signed it.
 
+        `is_own_only` omits other members' documents, whose adoption can take several seconds.
         Raises `ConflictError` if `member` knows keys of this member that a restore has lost.
         """
         resources, roster = self._resources, self._resources.environment.roster
         own_id = roster.get_member(resources.member).verify_key
-        request = GetDocuments({item.verify_key: item.version for item in roster} | {own_id: 0})
+        versions = {} if is_own_only else {item.verify_key: item.version for item in roster}
+        request = GetDocuments(versions | {own_id: 0})
         documents = []
         for document in await call_member(resources.transport, member, request):
             with suppress(ConsentryError):  # One member's document must not block the others.

@@ -282,14 +282,19 @@ class Witnesses:
                 reply = await call_member(resources.transport, member, GetWitness())
         except (ConsentryError, TimeoutError):
             return False
+        has_unverified_witness = False
         for signed in reply[:WITNESS_COUNT_MAX]:
-            with suppress(PermissionDeniedError, UnusableKeyError):  # A forgery
+            try:
                 key = decode_document(signed, Witness).key
                 if signed.member == resources.member and resources.ledger.get_local(key) is None:
                     witness = resources.signer.verify(signed, Witness, UNREVOKED_KEYS)
                     await self._hold_if_lost(witness, member)
+            except (PermissionDeniedError, UnusableKeyError):
+                # It may be forged, so it starts no hold. It may also be genuine, with a key that
+                # was revoked or lost since, so the lists are read before new ones displace them.
+                has_unverified_witness = True
         has_been_held = resources.ledger.get_last_local(HOLD_PREFIX) is not None
-        if has_been_held and not await self._restore_from(member):
+        if (has_been_held or has_unverified_witness) and not await self._restore_from(member):
             return False
         if resources.hold.fetch_peer_hold is not None:
             # Even a rollback that no witness shows may have lost the record of the peer's hold.

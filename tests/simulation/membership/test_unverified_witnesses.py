@@ -1,0 +1,242 @@
+"""Rollbacks whose witnesses have a revoked or lost key, and forged witnesses that resemble them."""
+
+import asyncio
+
+import pytest
+
+from consentry.consent.rollback.witness_keeper import GetWitness, StoreWitness, Witness
+from consentry.model.identity import Roster
+from consentry.model.membership import are_diverged
+from consentry.node.member_documents import AnnounceDocument, GetDocuments
+from consentry.wire.consent import Scope
+from consentry.wire.records import ScopeGeneration
+from consentry.wire.signing import Signer
+from tests.simulation.alliance.test_witnessed_revocations import (
+    TABLE_SCOPE,
+    get_state,
+    require_refusal,
+    restart_member,
+)
+from tests.simulation.membership.test_keys import (
+    ADMIN,
+    OWNER,
+    publish_document,
+    rotate_keys,
+    start_alliance,
+)
+from tests.support.simulator.alliance.clients import call_any_node
+from tests.support.simulator.alliance.restores import (
+    SCOPE,
+    end_hold,
+    get_hold,
+    roll_back,
+    take_snapshot,
+)
+from tests.support.simulator.loop import Violation
+from tests.support.simulator.mutation import Edit, apply_mutation
+from tests.support.simulator.runner import run_simulation
+
+ASK_MEMBER = "consent.rollback.witnesses:Witnesses.ask_member"
+ANNOUNCE = "node.member_documents:MemberDocuments._announce"
+SKIP_LISTS = Edit(ASK_MEMBER, "has_unverified_witness = True", "pass")
+
+
+def list_peer_machines(world):
+    return [machine for machine in world.machines.values() if machine.node.member != OWNER]
+
+
+def replace_peer_handlers(world, request_type, handler):
+    for machine in list_peer_machines(world):
+        machine.transport.dispatcher._handlers[request_type] = handler
+
+
+def record_announcements(world):
+    """Return a list that receives each document that is announced to a peer."""
+    announced = []
+    world.network.request_observers.append(
+        lambda caller, destination, request: (
+            isinstance(request, AnnounceDocument)
+            and destination.member != OWNER
+            and announced.append(request.document)
+        )
+    )
+    return announced
+
+
+async def has_revocation(world, scope):
+    key = ScopeGeneration(scope, 0).revocation_key
+    return bool(await call_any_node(world, OWNER, lambda machine: machine.ledger.read([key])))
+
+
+def roll_back_with_identity(world, snapshot, identity):
+    world.identities[OWNER] = identity
+    for machine in snapshot:
+        machine.identity = identity
+    roll_back(snapshot)
+
+
+async def roll_back_and_revoke_signer(workload, scope):
+    """Node 0 signs every witness of `scope`'s revocation. Its key is revoked after the rollback."""
+    world, (signer, *others) = workload.world, workload.world.list_machines(OWNER)
+    await asyncio.sleep(100)
+    snapshot = take_snapshot(world, OWNER)
+    nodes = [machine.node for machine in others]
+    world.network.get_extra_delay = lambda source, _, request, is_reply: (
+        1e6 if isinstance(request, StoreWitness) and source in nodes else 0.0
+    )
+    await workload.officers[OWNER].revoke(scope)
+    await signer.process.create_task(signer.services.witnesses.publish())
+    await asyncio.sleep(5)
+    world.network.get_extra_delay = None
+    roll_back_with_identity(world, snapshot, world.identities[OWNER].add_keys([0]))
+    await asyncio.sleep(10)
+
+
+async def lose_revocation_with_revoked_key():
+    workload = await start_alliance(0, {OWNER: 3})
+    await roll_back_and_revoke_signer(workload, TABLE_SCOPE)
+    await require_refusal(workload)
+
+
+async def lose_revocation_with_lost_key(is_key_id_reused):
+    """No peer reports the lost keys, like one on release 0.6.0 that has fetched a later version."""
+    workload = await start_alliance(0, {OWNER: 3})
+    world, identity = workload.world, workload.world.identities[OWNER]
+    await asyncio.sleep(100)
+    snapshot = take_snapshot(world, OWNER)
+    world.network.get_extra_delay = lambda _, destination, request, is_reply: (
+        1e6 if isinstance(request, StoreWitness) else 0.0
+    )
+    assert await rotate_keys(world, OWNER) == ()
+    world.network.get_extra_delay = None
+    await workload.officers[OWNER].revoke(TABLE_SCOPE)
+    await asyncio.sleep(5)
+    replace_peer_handlers(world, GetDocuments, lambda *_: ())
+    roll_back_with_identity(world, snapshot, identity.add_keys() if is_key_id_reused else identity)
+    await asyncio.sleep(10)
+    assert not (await get_hold(world, OWNER)).is_held
+    world.require(await has_revocation(world, TABLE_SCOPE), "P3", "a revocation was lost")
+
+
+def test_witness_with_revoked_key_restores_revocations():
+    run_simulation(lose_revocation_with_revoked_key())
+    with apply_mutation([SKIP_LISTS]), pytest.raises(Violation, match=r"P[1235]"):
+        run_simulation(lose_revocation_with_revoked_key())
+
+
+@pytest.mark.parametrize("is_key_id_reused", [False, True], ids=["unknown_id", "reused_id"])
+def test_witness_with_lost_key_restores_revocations(is_key_id_reused):
+    run_simulation(lose_revocation_with_lost_key(is_key_id_reused))
+    with apply_mutation([SKIP_LISTS]), pytest.raises(Violation, match="was lost"):
+        run_simulation(lose_revocation_with_lost_key(is_key_id_reused))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=Violation, reason="A revoked key starts no hold, and lists omit contracts"
+)
+def test_witness_with_revoked_key_protects_revocation_of_contract():
+    async def run_scenario():
+        workload = await start_alliance(0, {OWNER: 3})
+        world, analyst = workload.world, await workload.run_analysis(workload.create_draft())
+        scope = Scope("contract", analyst.status.contract_id)
+        await roll_back_and_revoke_signer(workload, scope)
+        is_held = (await get_hold(world, OWNER)).is_held
+        is_revoked = await has_revocation(world, scope)
+        world.require(is_held or is_revoked, "P2", "a revocation was lost")
+
+    run_simulation(run_scenario())
+
+
+async def restart_healthy_member(is_witness_forged):
+    workload = await start_alliance(0, {OWNER: 3})
+    world, officer, identity = (
+        workload.world,
+        workload.officers[OWNER],
+        workload.world.identities[OWNER],
+    )
+    await officer.reinstate(SCOPE, await officer.revoke(SCOPE))
+    for revoked_indexes in ([0], [], [1]):
+        assert await rotate_keys(world, OWNER, revoked_indexes) == ()
+    if is_witness_forged:
+        thief = Signer(OWNER, identity.signing_keys[0], Roster([identity.info]))
+        witness = thief.sign(Witness(0, 1, "forged"))
+        replace_peer_handlers(world, GetWitness, lambda *_: (witness,))
+    await restart_member(world)
+    world.require(not (await get_hold(world, OWNER)).is_held, "liveness", "a needless hold")
+    assert await get_state(world, SCOPE) == "reinstated"
+    assert (await workload.run_analysis(workload.create_draft())).status.state == "ready"
+
+
+@pytest.mark.parametrize("is_witness_forged", [False, True])
+def test_revoked_key_starts_no_hold(is_witness_forged):
+    run_simulation(restart_healthy_member(is_witness_forged))
+
+
+def test_accepting_revoked_key_lets_thief_start_hold():
+    edit = Edit(ASK_MEMBER, "Witness, UNREVOKED_KEYS)", "Witness, (*UNREVOKED_KEYS, 'revoked'))")
+    with apply_mutation([edit]), pytest.raises(Violation, match="needless hold"):
+        run_simulation(restart_healthy_member(is_witness_forged=True))
+
+
+async def rotate_after_undetected_rollback():
+    """A peer on release 0.6.0 would adopt any announced document with a later version."""
+    workload = await start_alliance(0, {OWNER: 3})
+    world, identity = workload.world, workload.world.identities[OWNER]
+    await asyncio.sleep(100)
+    snapshot = take_snapshot(world, OWNER)
+    assert await rotate_keys(world, OWNER, [2]) == ()
+    await workload.officers[OWNER].revoke(TABLE_SCOPE)
+    await asyncio.sleep(5)
+    lost_document, announced = world.identities[OWNER].info, record_announcements(world)
+    roll_back_with_identity(world, snapshot, identity.skip_lost_versions().add_keys())
+    await asyncio.sleep(10)
+    identity = world.identities[OWNER]
+    status = await call_any_node(
+        world,
+        OWNER,
+        lambda machine: machine.documents.publish_document(ADMIN, identity.info, 3.0),
+        10.0,
+    )
+    has_diverged = any(are_diverged(document, lost_document) for document in announced)
+    world.require(not has_diverged, "P2", "a diverged document was announced")
+    assert status.diverged_documents == (lost_document,)
+    world.identities[OWNER] = identity.follow_documents(status.diverged_documents)
+    await rotate_keys(world, OWNER)
+    await asyncio.sleep(100)
+    assert await publish_document(world, world.identities[OWNER]) == ()
+    await end_hold(world, OWNER)
+    await require_refusal(workload)
+
+
+def test_member_compares_documents_before_each_announcement():
+    run_simulation(rotate_after_undetected_rollback())
+    edit = Edit(ANNOUNCE, "await self._fetch_documents(member, is_own_only=True)", "pass")
+    with apply_mutation([edit]), pytest.raises(Violation, match="was announced"):
+        run_simulation(rotate_after_undetected_rollback())
+
+
+async def replace_document_during_comparison():
+    """The merged document passes the comparison that the diverged one's announcement started."""
+    world = (await start_alliance(0, {OWNER: 3})).world
+    identity, snapshot = world.identities[OWNER], take_snapshot(world, OWNER)
+    assert await rotate_keys(world, OWNER, [2]) == ()
+    lost_document, announced = world.identities[OWNER].info, record_announcements(world)
+    diverged = identity.skip_lost_versions().add_keys()
+    world.network.get_extra_delay = lambda _, destination, request, is_reply: (
+        4.0
+        if isinstance(request, GetDocuments) and destination.member != OWNER and not is_reply
+        else 0.0
+    )
+    roll_back_with_identity(world, snapshot, diverged)
+    await asyncio.sleep(2)
+    await publish_document(world, diverged.follow_documents([lost_document]).add_keys())
+    await asyncio.sleep(10)
+    assert announced
+    world.require(diverged.info not in announced, "P2", "a diverged document was announced")
+
+
+def test_replaced_document_is_not_announced():
+    run_simulation(replace_document_during_comparison())
+    edit = Edit(ANNOUNCE, "get_own_document() != document", "get_own_document() is None")
+    with apply_mutation([edit]), pytest.raises(Violation, match="was announced"):
+        run_simulation(replace_document_during_comparison())
