@@ -22,11 +22,12 @@ Only the chosen one was built.
 
 - `is_successor`: a later document keeps every key of the earlier one, with its end and revocation, except the oldest beyond 200.
   Peers, the member's own ledger, `roster add` and `resize` refuse any other.
-- A member whose announcement is refused, or that has been held, asks the peer for its own document. If that has diverged, the key status
+- Before each announcement, a member asks the peer for its own document. If that has diverged, the key status
   lists it, and the peer counts as unanswered, since its witnesses may have unknown keys.
 - `rotate-keys` and `revoke-node` merge the key lists, and rotate again. Of two keys with one id, the earlier one verifies.
 - The version jumps to the minutes since 1970 if a node is recovering, a hold is later than the latest key, or no peer has confirmed the
   last version. A fixed step would collide after two restores from one backup.
 - An undetected rollback shows none of those signs at first, so a [repeated command](bugs/repeated_revocation_never_skips_versions.md) checks again after its wait.
 
-A peer on 0.6.0 still adopts any higher version, so a held member compares before it announces.
+A peer on 0.6.0 still adopts any higher version, so the comparison comes first. At first only a held member compared, which
+[missed undetected rollbacks](bugs/previous_release_adopts_diverged_document.md).
