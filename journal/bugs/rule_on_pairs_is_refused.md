@@ -3,5 +3,5 @@
 - **Found by:** a model-run test of the policy fixes.
 - **Symptom:** `[contract.requester, "read"] in [["bank_01", "read"], ["bank_03", "write"]]` was refused, because no member is named `write`. Release 0.6.0 accepts it.
 - **Cause:** The new check of impossible names gave all items of a list one kind.
-- **Fix:** A list with a literal on the left of `in` is a tuple, whose items are not checked.
+- **Fix:** If both sides of a comparison are lists with literals, they are tuples, whose items are not checked.
 - **Test:** `tests/unit/policy/test_literals.py`

@@ -127,7 +127,9 @@ def _infer_call(
     function: str, operands: Sequence[_Operand], comparisons: list[tuple[str, str]]
 ) -> _Operand:
     match function, operands:
-        case "@in", [_Operand(container="list", literals=[_, *_]), _]:
+        case "_==_" | "_!=_" | "@in", _ if all(
+            item.container == "list" and item.literals for item in operands
+        ):
             pass  # The items of a tuple have different kinds.
         case "_==_" | "_!=_" | "@in", [left, right]:
             comparisons += _pair_literals(left, right)

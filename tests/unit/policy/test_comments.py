@@ -45,6 +45,29 @@ def test_current_hash_in_a_comment_lifts_no_restriction_of_an_outdated_one():
 
 
 @pytest.mark.parametrize(
+    ("when", "is_hash_entry"),
+    [
+        ("true // template_hash", False),
+        ('contract.template_hash != "{other}"', False),
+        ('contract.template_hash != "{other}" // not {current}', False),
+        ('contract.template_hash == "{current}"', True),
+        ('!(contract.template_hash != "{current}")', True),
+        ('contract.template_hash in ["{other}", "{current}"]', True),
+        ('contract.template_hash.startsWith("{current:.32}") // was {other}', True),
+        (
+            'contract.template_hash == "{other}" || contract.template_hash.endsWith("{current}")',
+            True,
+        ),
+    ],
+)
+def test_rule_selects_by_hash_unless_it_only_names_other_hashes(when, is_hash_entry):
+    contract = create_contract(sql=SQL, values={"x": 5})
+    when = when.format(current=get_template_hash(contract), other="a" * 64)
+    policy = create_policy(create_rule(when, "approve"))
+    assert policy.is_hash_entry("first", contract) == is_hash_entry
+
+
+@pytest.mark.parametrize(
     "literal",
     ['"http://a"', "'a\\'//b'", r'r"\"', '"""a"//\nb"""', "'''a'//b'''", r"bR'\'", '""', "r''"],
 )

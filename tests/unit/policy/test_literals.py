@@ -82,6 +82,7 @@ def test_impossible_value_is_refused(form, valid, value):
         'contract.tables.exists(t, t + ".balance" in contract.columns)',
         'contract.reuse // was: contract.requester == "*"',
         '[contract.requester, contract.title] == ["bank_01", "*"]',
+        '[contract.requester, "read"] == ["bank_01", "write"]',
         '[contract.requester, "read"] in [["bank_01", "read"], ["bank_02", "write"]]',
         'contract.tables.exists(x, contract.parameters.ids.exists(x, x == "A*"))',
         '(contract.reuse ? contract.requester : "none") == "none"',
