@@ -5,7 +5,8 @@
   `account::TEXT` gave a number column named `account_text`.
 - **Cause:** Such integers had the type of an amount, `DECIMAL(18,2)`, so even 47 printed differently. The planner refused that text only in
   a boolean expression, and missed conversions without a cast, as in `concat`.
-- **Fix:** They have a type of their own, `DECIMAL(21,0)`, and a draft that converts it to text is refused, whatever then uses the text.
+- **Fix:** They have a type of their own, `DECIMAL(21,0)`, and a draft that converts it to text is refused, whatever then uses the text
+  ([since replaced by a refusal of the file](formatted_integer_changes_arithmetic.md)).
   For decimals and floats the rule is inverted: only concatenation may combine their text with a text column. A header also accepts
   `::TEXT` and `::STRING`. The cell ` 47` remains 47, since every CSV cell is trimmed, in a text column too.
 - **Cost:** A typed frame's or run's `DECIMAL(21,0)` is refused as text too. So is a `UNION ALL` or `CASE` that merges an attached decimal's

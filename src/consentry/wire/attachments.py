@@ -12,9 +12,6 @@ FRAME_LIMIT_MESSAGE = (
     f"a frame has at most {FRAME_ROW_COUNT_MAX:,} rows and {FRAME_BYTES_MAX >> 20} MiB of values; "
     "load more as a table"
 )
-# The type of a CSV frame's integers that are spelled as in `7 000`. The planner sees only types,
-# and refuses to convert this one to text. It holds every BIGINT; other tools export 19, 20 or 38.
-FORMATTED_INTEGER_TYPE = "DECIMAL(21,0)"
 FRAME_SALT_BYTES = 64  # Random. They precede the Arrow IPC stream in a frame's file
 
 

@@ -23,19 +23,30 @@ def read_csv(tmp_path):
     return read_both_ways
 
 
-@pytest.mark.parametrize(
-    "value", ["47 110 815", "123.456.789", "1234.5", "1,234,567", "(5)", "5-", "-0", "1.5e-7"]
-)
+@pytest.mark.parametrize("value", ["1234.5", "1.5e-7"])
 def test_number_that_prints_differently_is_no_integer(read_csv, value):
     sql_type, _ = read_csv(f"n;account\n1;{value}\n")["account"]
-    assert sql_type in ("DECIMAL(21,0)", "DECIMAL(18,2)", "DOUBLE")
+    assert sql_type in ("DECIMAL(18,2)", "DOUBLE")
 
 
-def test_only_formatted_integers_become_amounts(read_csv):
-    assert read_csv("a,b,c\n47,7 000,1 000\n -48 ,,123456789012345678\n,2,\n") == {
+@pytest.mark.parametrize("value", ["7 500", "47 110 815", "123.456.789", "7\u00a0500"])
+def test_ambiguous_integer_needs_a_declared_type(read_csv, tmp_path, value):
+    assert read_csv(f"n;a\n1;47\n2;{value}\n") is None
+    with pytest.raises(InvalidRequestError, match=r"line 3, column 'a'.*a::BIGINT.*a::VARCHAR"):
+        _encode_frame(tmp_path / "a.csv")
+    expected = ("BIGINT", ["47", re.sub(r"\D", "", value)])
+    assert read_csv(f"n;a::bigint\n1;47\n2;{value}\n")["a"] == expected
+
+
+def test_declared_integer_is_not_rounded(read_csv):
+    assert read_csv("a::BIGINT\n47\n47.5\n") is None
+
+
+def test_unambiguous_integers_need_no_declared_type(read_csv):
+    assert read_csv("a;b;c\n47;1,234,567;(5)\n -48 ;;-7 000\n;2;\n") == {
         "a": ("BIGINT", ["47", "-48", None]),
-        "b": ("DECIMAL(21,0)", ["7000", None, "2"]),
-        "c": ("DECIMAL(21,0)", ["1000", "123456789012345678", None]),
+        "b": ("BIGINT", ["1234567", None, "2"]),
+        "c": ("BIGINT", ["-5", "-7000", None]),
     }
 
 

@@ -46,6 +46,7 @@ COMPARING_QUERIES = [
             "len(list_filter([s.account], lambda x: x::VARCHAR = p.account)) > 0",
             "len(list_filter([p.account], lambda x: x = s.account::VARCHAR)) > 0",
             "len(list_filter([p.account], lambda x: x = concat(s.account))) > 0",
+            "p.account = ({'a': s.account, 'b': 1}::STRUCT(a VARCHAR, b DOUBLE)).a",
             "p.account = (to_json(s.account) ->> '$')",
         )
     ),
@@ -84,13 +85,9 @@ def fetch_rows(sql, frame):
         return sorted(connection.execute(sql).fetchall(), key=repr)
 
 
-@pytest.mark.parametrize(
-    ("value", "queries"),
-    [("47 110", COMPARING_QUERIES + PRINTING_QUERIES), ("47.5", COMPARING_QUERIES)],
-)
-def test_number_that_prints_differently_is_refused_as_text(tmp_path, value, queries):
-    frame, accepted_queries = encode_csv(tmp_path, "account", ["47", value]), []
-    for sql in queries:
+def test_number_that_prints_differently_is_refused_as_text(tmp_path):
+    frame, accepted_queries = encode_csv(tmp_path, "account", ["47", "47.5"]), []
+    for sql in COMPARING_QUERIES:
         try:
             check_draft(sql, frame)
             accepted_queries.append(sql)
@@ -115,6 +112,14 @@ def test_column_that_prints_as_spelled_gives_the_answer_of_the_text(tmp_path, he
     ("value", "sql", "expected"),
     [
         ("7 000", "SELECT sum(account) FROM attached.s", 7047),
+        ("7 500", "SELECT max(account // 1000) FROM attached.s", 7),
+        ("7 500", "SELECT format('{}', max(account)) FROM attached.s", "7500"),
+        ("7 500", "SELECT printf('%d', max(account)) FROM attached.s", "7500"),
+        (
+            "7 500",
+            "SELECT round(100 * min(account) / sum(account), 1) || '%' FROM attached.s",
+            "0.6%",
+        ),
         ("7 000", "SELECT max(account)::BIGINT::VARCHAR FROM attached.s", "7000"),
         (
             "7 000",
@@ -126,6 +131,36 @@ def test_column_that_prints_as_spelled_gives_the_answer_of_the_text(tmp_path, he
     ],
 )
 def test_amounts_remain_numbers(tmp_path, value, sql, expected):
-    frame = encode_csv(tmp_path, "account", ["47", value])
+    frame = encode_csv(tmp_path, "account::BIGINT" if " " in value else "account", ["47", value])
     check_draft(sql, frame)
+    assert fetch_rows(sql, frame) == [(expected,)]
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "string_agg(p.account || ': ' || s.account, ', ' ORDER BY p.account)",
+        "lag('EUR ' || s.account) OVER (PARTITION BY p.account)",
+        "lag('EUR ' || s.account) OVER (ORDER BY p.account)",
+        "coalesce(first(s.account::VARCHAR ORDER BY p.account), max(s.account::VARCHAR))",
+    ],
+)
+def test_sort_and_partition_keys_are_no_operands(tmp_path, expression):
+    frame = encode_csv(tmp_path, "account", ["47", "47.5"])
+    check_draft(f"SELECT {expression} FROM {TABLES}", frame)
+    with pytest.raises(InvalidContractError, match="is combined as text"):
+        check_draft(f"{P} INTERSECT SELECT {expression} FROM {TABLES}", frame)
+
+
+@pytest.mark.xfail(strict=True, reason="An attached decimal prints with its type's scale")
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [(TEXT_SQL, "47.5"), ("SELECT count(*) FROM attached.s WHERE account::VARCHAR = '47.5'", 1)],
+)
+def test_decimal_prints_as_spelled_or_is_refused(tmp_path, sql, expected):
+    frame = encode_csv(tmp_path, "account", ["47.5"])
+    try:
+        check_draft(sql, frame)
+    except InvalidContractError:
+        return
     assert fetch_rows(sql, frame) == [(expected,)]

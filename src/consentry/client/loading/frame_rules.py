@@ -13,7 +13,9 @@ FRAME_OPTIONS_HINT = (
     "column's text, or attach the rows as Parquet"
 )
 
-_TEXT_HEADER_PATTERN = re.compile(r"(.+)::\s*(?:VARCHAR|TEXT|STRING)", re.IGNORECASE | re.DOTALL)
+_TYPED_HEADER_PATTERN = re.compile(
+    r"(.+)::\s*(VARCHAR|TEXT|STRING|BIGINT)", re.IGNORECASE | re.DOTALL
+)
 
 
 def check_frame_row_count(row_count: int) -> None:
@@ -23,14 +25,14 @@ def check_frame_row_count(row_count: int) -> None:
 
 def find_declared_names(cells: Iterable[str]) -> set[str]:
     """Return the normalized `cells` that declare a type. Their line is a header, and no row."""
-    return {normalize_header(c) for c in cells if _TEXT_HEADER_PATTERN.fullmatch(c.strip())}
+    return {normalize_header(c) for c in cells if _TYPED_HEADER_PATTERN.fullmatch(c.strip())}
 
 
-def declare_text_columns(source: Source) -> tuple[Source, dict[str, str]]:
-    """Remove `::VARCHAR` from the CSV headers of `source`, and return the schema that it states."""
+def declare_column_types(source: Source) -> tuple[Source, dict[str, str]]:
+    """Remove `::TYPE` from the CSV headers of `source`, and return the schema that it states."""
     names, cells, schema = list(source.names), list(source.header_cells), {}
     for index, cell in enumerate(source.header_cells):
-        if index in source.text_indexes and (match := _TEXT_HEADER_PATTERN.fullmatch(cell)):
+        if index in source.text_indexes and (match := _TYPED_HEADER_PATTERN.fullmatch(cell)):
             names[index], cells[index] = normalize_header(match[1]), match[1].strip()
-            schema[names[index]] = "VARCHAR"
+            schema[names[index]] = match[2].upper()
     return replace(source, names=names, header_cells=cells), schema

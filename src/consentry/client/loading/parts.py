@@ -28,7 +28,7 @@ from consentry.client.loading.file_sets import is_file_set, open_file_set
 from consentry.client.loading.frame_rules import (
     FRAME_OPTIONS_HINT,
     check_frame_row_count,
-    declare_text_columns,
+    declare_column_types,
 )
 from consentry.client.loading.frame_source import open_frame
 from consentry.client.loading.ignored_options import check_layout_options
@@ -113,7 +113,7 @@ def _encode_parts(
             workspace = Workspace(connection, Path(directory), report_progress, is_frame=is_frame)
             source = _open_source(workspace, data, csv_options, _list_known_names(mapping, table))
             if is_frame:
-                source, schema = declare_text_columns(source)
+                source, schema = declare_column_types(source)
                 mapping = replace(mapping, schema=schema)
             report_progress(LoadProgress("checking"))
             table_columns = table.columns if table else ()
@@ -130,7 +130,7 @@ def _encode_parts(
                 projection.check_columns(table)
                 if is_frame:
                     check_frame_row_count(projection.row_count)
-                    projection.widen_formatted_integers()
+                    projection.check_ambiguous_integers()
                 yield from _convert(workspace, projection)
             except (duckdb.Error, pyarrow.ArrowException, OSError):
                 source.check_inputs()

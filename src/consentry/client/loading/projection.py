@@ -51,13 +51,13 @@ from consentry.contracts.table_rules import UNDETERMINED_TYPE, check_column_name
 from consentry.ir.plan import Column
 from consentry.model.errors import InvalidRequestError
 from consentry.model.sql import quote_identifier, quote_literal
-from consentry.wire.attachments import FORMATTED_INTEGER_TYPE
 from consentry.wire.storage import TableInfo
 
 _UNNAMED_INDEX_PREFIX = "__index_level_"  # pandas exports an unnamed index under such a name.
 _ZONED_TYPE_PATTERN = re.compile("WITH TIME ZONE|TIMESTAMPTZ")
 _TIME_TYPE_PATTERN = re.compile("TIME|DATE")
 _DATE_SERIAL_RANGE_SQL = "BETWEEN 10000 AND 73051"  # The years 1927 to 2099
+_QUANTITY_PATTERN = "^[-(\u2212]|,"  # A negative sign or a comma, which no identifier has
 
 
 @dataclass
@@ -128,30 +128,34 @@ class Projection:
             stored = [Column(c.name, types.get(c.name.lower(), c.type)) for c in self.columns]
             unite_columns(table.name, table.columns, stored)
 
-    def widen_formatted_integers(self) -> None:
-        """Give an inferred BIGINT that is spelled as in `7 000` the type `FORMATTED_INTEGER_TYPE`.
+    def check_ambiguous_integers(self) -> None:
+        """Refuse an inferred BIGINT such as `47 110`, which may be an amount or an identifier.
 
-        A remaining BIGINT prints as the file spells it. The planner relies on that when it accepts
-        the comparison of a frame's `account::VARCHAR` with text.
+        The planner accepts the comparison of a frame's `account::VARCHAR` with text, so a BIGINT
+        that may be an identifier must print as the file spells it.
         """
-        integers = [
-            (index, item)
-            for index, output in enumerate(self._outputs)
+        conditions = [
+            (
+                output,
+                f"CASE WHEN TRY_CAST({item.value} AS BIGINT)::VARCHAR IS DISTINCT FROM "
+                f"{item.value} THEN NOT regexp_matches({item.value}, '{_QUANTITY_PATTERN}') END",
+            )
+            for output in self._outputs
             if (item := output.conversion) and item.type == "BIGINT" and not output.is_declared
         ]
-        if not integers:
+        if not conditions:
             return
-        aggregates = ", ".join(
-            f"bool_or(TRY_CAST({item.value} AS BIGINT)::VARCHAR IS DISTINCT FROM {item.value})"
-            for _, item in integers
-        )
+        aggregates = ", ".join(f"bool_or({condition})" for _, condition in conditions)
         [row] = self._connection.execute(f"SELECT {aggregates} FROM {self._source.view}").fetchall()
-        for (index, item), is_formatted in zip(integers, row, strict=True):
-            if is_formatted:
-                sql_type = FORMATTED_INTEGER_TYPE
-                sql = f"({item.sql})::{sql_type}"
-                self._outputs[index].conversion = replace(item, type=sql_type, sql=sql)
-                self.columns[index] = Column(self.columns[index].name, sql_type)
+        for (output, condition), is_ambiguous in zip(conditions, row, strict=True):
+            if is_ambiguous:
+                self._reject(
+                    output,
+                    condition,
+                    "may be a formatted number, or an identifier whose spelling matters. Write the "
+                    f"header as {output.name}::BIGINT for numbers, or as {output.name}::VARCHAR "
+                    "for text",
+                )
 
     def list_local_time_names(self) -> set[str]:
         """Return the lower-case names of the columns whose every value `time_zone` converts."""

@@ -1,8 +1,8 @@
 """Refuses a comparison that converts a text column to match an attachment's numbers.
 
 A list of digit-only accounts is inferred as numbers, so 47110815 would also match '0047110815'.
-Only a frame's BIGINT prints as its CSV file spells it. So `FORMATTED_INTEGER_TYPE` is never
-converted to text, and the text of a number with a fraction is only concatenated with a text column.
+A decimal or a float need not print as its CSV file spells it, so its text is only concatenated with
+a text column.
 """
 
 import re
@@ -32,7 +32,6 @@ from consentry.ir.relations import (
 )
 from consentry.model.errors import InvalidContractError
 from consentry.planner.frontend.requests import AnalyzedQuery
-from consentry.wire.attachments import FORMATTED_INTEGER_TYPE
 
 _IMPLICIT_CAST = "__implicit_text_cast"
 _PRINTING_CAST = "__printing_cast"
@@ -90,16 +89,13 @@ def check_attached_numbers(query: AnalyzedQuery) -> None:
     except UnsupportedError:
         if cast_ids:
             _refuse_comparison(query.name, "of a column", " or ".join(numbers), not inexact_names)
-        for name in inexact_names if printing_ids else ():
-            if numbers[name] == FORMATTED_INTEGER_TYPE:
-                _refuse_formatted_integer(query.name, name)
         return
     _Tracer(query.name, numbers).trace_relations(root)
 
 
 def _has_inexact_text(sql_type: str) -> bool:
     """Return whether an attached `sql_type` may print differently from its CSV file's text."""
-    return sql_type == FORMATTED_INTEGER_TYPE or _FRACTION_PATTERN.search(sql_type) is not None
+    return _FRACTION_PATTERN.search(sql_type) is not None
 
 
 def _is_cast(node: Json) -> bool:
@@ -114,7 +110,9 @@ def _is_fraction_cast(node: Json) -> bool:
         len(_BOUND_FRACTION_PATTERN.findall(str(item.get("return_type"))))
         for item in (node["children"][0], node)
     )
-    return operand_count > result_count
+    # The cast of a struct may print one field, and give another a fraction.
+    has_added_text = count_texts(node) > count_texts(node["children"][0])
+    return operand_count > (0 if has_added_text else result_count)
 
 
 def _is_implicit_cast(node: Json, sql: bytes) -> bool:
@@ -171,15 +169,6 @@ def _refuse_printed_number(query_name: str, text_name: str, number_name: str) ->
         f"{query_name}: the number {number_name} is combined as text with {text_name}, but its "
         "cast does not restore the source's spelling: '47.5' would become '47.50'. To keep "
         f"the spelling, {_describe_header_remedy(number_name)}. To choose one, use format()"
-    )
-
-
-def _refuse_formatted_integer(query_name: str, number_name: str) -> NoReturn:
-    raise InvalidContractError(
-        f"{query_name}: the number {number_name} is converted to text, but its type "
-        f"{FORMATTED_INTEGER_TYPE} does not keep the source's spelling: '47 110' would become "
-        f"'47110'. To keep the spelling, {_describe_header_remedy(number_name)}. For the digits "
-        "alone, cast it to BIGINT first"
     )
 
 
@@ -242,6 +231,9 @@ class _Tracer:
         if expression.kind == "column":
             return columns[expression.index]
         operands = [self._trace_expression(child, columns) for child in expression.children]
+        if expression.kind in ("aggregate", "window"):
+            # The first clause has the arguments. ORDER BY, FILTER and PARTITION BY only pick rows.
+            operands[1:] = [frozenset()] * (len(operands) - 1)
         origins = _unite_origins(operands)
         # The body of a lambda is opaque, so it may compare any operands of its function.
         has_lambda_cast = any(_IMPLICIT_CAST in child.detail for child in expression.children)
@@ -283,9 +275,6 @@ class _Tracer:
             for item in origins
             if item.kind == "attached_number" and _has_inexact_text(self._number_types[item.name])
         }
-        for name in sorted(names):
-            if self._number_types[name] == FORMATTED_INTEGER_TYPE:
-                _refuse_formatted_integer(self._query_name, name)
         printed = frozenset(_Origin("printed", name) for name in names)
         if has_lambda_cast:
             self._check_printed_operands([printed, *operands])
