@@ -8,10 +8,11 @@ from typing import Any
 
 from sqlalchemy import types
 from sqlalchemy.sql import operators, visitors
-from sqlalchemy.sql.expression import BindParameter, ColumnClause, FunctionElement
+from sqlalchemy.sql.expression import BindParameter, ColumnClause, FunctionElement, Grouping, Label
 
 # Holds the 15 integer digits of DuckDB's own NUMERIC, and every digit of a DOUBLE from 1e-7.
 _WIDE_DECIMAL = "DECIMAL(38, 23)"
+_DOUBLE_DIGIT_COUNT = 15
 _CAST_ERROR = "error('the cast to Numeric needs a precision and a scale, as in Numeric(38, 10)')"
 
 
@@ -19,11 +20,75 @@ def get_storage_type(type_: Any) -> Any:
     return get_storage_type(type_.impl) if isinstance(type_, types.TypeDecorator) else type_
 
 
+class Divisor(types.TypeDecorator[int]):
+    """An integer literal that is NULL in place of zero, since a division by zero fails the run."""
+
+    impl, cache_ok = types.Integer, True
+
+    def process_literal_param(self, value: Any, dialect: Any) -> Any:
+        return value or None
+
+
+def is_integer_literal(expression: Any) -> bool:
+    is_anonymous = isinstance(expression, BindParameter) and expression.unique
+    return is_anonymous and isinstance(expression.type, types.Integer)
+
+
+def is_narrow_decimal(expression: Any) -> bool:
+    """Return whether `FLOOR(expression / n)`, a DOUBLE, is exact for every integer n."""
+    if isinstance(expression, Grouping | Label):
+        return is_narrow_decimal(expression.element)
+    if getattr(expression, "operator", None) is operators.floordiv:
+        return is_integer_literal(expression.right) and is_narrow_decimal(expression.left)
+    type_ = get_storage_type(expression.type)
+    return (
+        isinstance(expression, ColumnClause)
+        and isinstance(type_, types.Numeric)
+        and not isinstance(type_, types.Float)
+        and 0 < (type_.precision or 0) <= _DOUBLE_DIGIT_COUNT
+        and all(item is expression or is_narrow_decimal(item) for item in expression.base_columns)
+    )
+
+
+def count_floor_divisions(expression: Any) -> int:
+    nodes = visitors.iterate(expression)
+    return sum(getattr(node, "operator", None) is operators.floordiv for node in nodes)
+
+
+def is_integer_expression(expression: Any) -> bool:
+    """Return whether DuckDB has an integer too, which `coalesce(integer, double)` is not."""
+    if isinstance(expression, Grouping | Label):
+        return is_integer_expression(expression.element)
+    if getattr(expression, "operator", None) is operators.floordiv:
+        operands = (expression.left, expression.right)
+        operand_types = [get_storage_type(item.type) for item in operands]
+        if all(isinstance(item, types.Integer) for item in operand_types):
+            return all(is_integer_literal(item) or is_integer_expression(item) for item in operands)
+        has_float = any(isinstance(item, types.Float) for item in operand_types)
+        return not has_float and not is_narrow_decimal(expression)
+    if not isinstance(get_storage_type(expression.type), types.Integer):
+        return False
+    if isinstance(expression, FunctionElement):
+        name = getattr(expression, "name", "")
+        return name == "count" or (
+            name in ("sum", "min", "max") and all(map(is_integer_expression, expression.clauses))
+        )
+    return isinstance(expression, ColumnClause) and all(
+        source is expression or is_integer_expression(source) for source in expression.base_columns
+    )
+
+
+def format_integer_division(left: str, right: str) -> str:
+    """Round the quotient of two integers down. It is a safe form if `right` is a literal."""
+    return f"({left} // {right} - CAST({left} % {right} / {right} < 0 AS TINYINT))"
+
+
 def format_floor_division(left: str, right: str, operand_types: Sequence[Any]) -> str:
     """DuckDB's `//` truncates integers. For decimals it is floating point, like `/`."""
-    float_quotient = f"FLOOR({left} / {right})"
     if any(isinstance(item, types.Float) for item in operand_types):
-        return float_quotient
+        return f"FLOOR({left} / {right})"
+    right = f"NULLIF({right}, 0)"
+    float_quotient = f"FLOOR({left} / {right})"
     multiple = f"({left} - {left} % {right})"
     quotient = f"{multiple} // {right}"
     if not all(isinstance(item, types.Integer) for item in operand_types):
@@ -68,6 +133,7 @@ def _may_be_float(expression: Any) -> bool:
         if (
             isinstance(node_type, types.Float)
             or getattr(node, "operator", None) is operators.truediv
+            or (getattr(node, "operator", None) is operators.floordiv and is_narrow_decimal(node))
             or (isinstance(node, FunctionElement) and isinstance(node_type, types.NullType))
         ):
             return True

@@ -7,7 +7,7 @@ from contextvars import ContextVar
 from dataclasses import dataclass, field
 from typing import Any
 
-from sqlalchemy import exc, types
+from sqlalchemy import exc, type_coerce, types
 from sqlalchemy.dialects.postgresql import base
 from sqlalchemy.sql.expression import BindParameter, ColumnClause, TableClause
 
@@ -21,6 +21,7 @@ from consentry.model.sql import quote_literal
 _ITEM_PARAMETER_COUNT_MAX = 32
 _ITEM_SUFFIX = "_99_99"  # The longest that SQLAlchemy appends to the name of such a list
 _RESERVED_VALUE_COUNT = 2000  # Of a contract's values, for its other fields and parameters
+_INLINE_DIVISION_COUNT_MAX = 3  # Each `//` in a safe form repeats its dividend once.
 _DECIMAL_PATTERN = re.compile(r"DECIMAL\((\d+),(\d+)\)")
 _TYPES: dict[str, types.TypeEngine[Any]] = {
     "BOOLEAN": types.BOOLEAN(),
@@ -210,10 +211,24 @@ class Compiler(base.PGCompiler):
         return values.format_literal(values.convert_value(self._process_value(value, type_)))
 
     def visit_floordiv_binary(self, binary: Any, operator: Any, **options: Any) -> Any:
-        operands = (binary.left, binary.right)
-        left, right = (f"({self.process(item, **options)})" for item in operands)
-        operand_types = [get_storage_type(item.type) for item in operands]
-        return arithmetic.format_floor_division(left, right, operand_types)
+        left = f"({self.process(binary.left, **options)})"
+        division_count = arithmetic.count_floor_divisions(binary)
+        if arithmetic.is_integer_literal(binary.right):
+            is_narrow = arithmetic.is_narrow_decimal(binary.left)
+            is_short = division_count <= _INLINE_DIVISION_COUNT_MAX
+            if is_narrow or (is_short and arithmetic.is_integer_expression(binary.left)):
+                divisor = type_coerce(binary.right, arithmetic.Divisor)
+                right = f"({self.process(divisor, **{**options, 'literal_execute': True})})"
+                if is_narrow:
+                    return f"FLOOR({left} / {right})"
+                return arithmetic.format_integer_division(left, right)
+        right = f"({self.process(binary.right, **options)})"
+        operand_types = [get_storage_type(item.type) for item in (binary.left, binary.right)]
+        if division_count == 1 or any(isinstance(item, types.Float) for item in operand_types):
+            return arithmetic.format_floor_division(left, right, operand_types)
+        # The lambda names each operand once, so that the SQL grows linearly with nested divisions.
+        quotient = arithmetic.format_floor_division("_pair['a']", "_pair['b']", operand_types)
+        return f"list_transform([{{'a': {left}, 'b': {right}}}], lambda _pair: {quotient})[1]"
 
     def visit_round_func(self, function: Any, **options: Any) -> str:
         options["rounded_operand"] = next(iter(function.clauses), None)

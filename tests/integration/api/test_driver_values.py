@@ -6,6 +6,7 @@ import uuid
 from decimal import Decimal
 from fractions import Fraction
 
+import duckdb
 import numpy
 import pandas
 import polars
@@ -15,6 +16,8 @@ import sqlalchemy
 from sqlalchemy import Numeric, bindparam, cast, func, select
 
 from consentry import dbapi
+from consentry.ir.expressions import Expression
+from consentry.planner.analysis.total_expressions import _is_quotient_decrement
 from tests.support.alliances import create_policy
 
 MIDNIGHT, MORNING = datetime.datetime(2026, 1, 2), datetime.datetime(2026, 1, 2, 10, 30)
@@ -198,6 +201,65 @@ def test_floor_division_is_exact(connection, columns, name, divisor, is_typed):
     assert quotients.all() == [Fraction(row[name]) // Fraction(divisor) for row in ROWS]
 
 
+def test_floor_division_by_zero_is_null(connection, columns):
+    statement = select(columns.score // columns.id, columns.rate // columns.id).order_by(columns.id)
+    assert connection.execute(statement).all() == [(None, None), (8, 0), (-4, -4)]
+
+
+def test_floor_division_by_literal_zero_is_null(connection, columns):
+    assert connection.scalars(select(columns.score // 0)).all() == [None] * 3
+
+
+@pytest.mark.parametrize("division_count", [3, 8])
+@pytest.mark.parametrize("name", ["card", "unsigned", "wide", "rate"])
+def test_chained_floor_division_is_short_and_exact(connection, columns, name, division_count):
+    for divisor in (5, -3):  # The second statement is compiled from the cache.
+        quotient, expected = columns[name], [Fraction(row[name]) for row in ROWS]
+        for _ in range(division_count):
+            quotient, expected = quotient // divisor, [item // divisor for item in expected]
+        statement = select(quotient).order_by(columns.id)
+        assert len(str(statement.compile(connection))) < 1500 * division_count
+        assert connection.scalars(statement).all() == expected
+
+
+def test_chained_floor_division_of_a_double_typed_as_integer(connection, columns):
+    quotient = func.coalesce(columns.score, columns.price) // 1 // 2
+    assert connection.scalars(select(quotient).order_by(columns.id)).all() == [3, 4, -4]
+
+
+@pytest.mark.parametrize("name", ["card", "rate"])
+def test_floor_division_by_a_literal_is_a_safe_form(url, columns, name):
+    engine = sqlalchemy.create_engine(url, connect_args={"conditions": {"min_group_size": 2}})
+    with engine.connect() as connection:
+        assert connection.scalar(select(func.count()).where(columns[name] // 10 >= 0)) == 2
+
+
+@pytest.mark.parametrize(("divisor", "is_safe"), [(10, True), (1, False)])
+def test_floor_division_is_total_unless_it_may_overflow(divisor, is_safe):
+    column = Expression("column", "BIGINT", "0")
+    literal = Expression("constant", "BIGINT", str(divisor))
+    quotient = Expression("function", "BIGINT", "//", (column, literal))
+    decrement = Expression("cast", "BIGINT", "", (Expression("column", "BOOLEAN", "1"),))
+    difference = Expression("function", "BIGINT", "-", (quotient, decrement))
+    assert _is_quotient_decrement(difference) is is_safe
+
+
+@pytest.mark.xfail(strict=True, reason="The float is compared as a DOUBLE")
+def test_float_column_equals_a_python_float(connection, columns):
+    assert select_ids(connection, columns, columns.weight == 0.1) == [0]
+
+
+@pytest.mark.xfail(strict=True, reason="A list with a float beyond BIGINT is compared as DOUBLE")
+def test_float_column_matches_a_list_with_a_large_float(connection, columns):
+    assert select_ids(connection, columns, func.abs(columns.weight).in_([0.1, 1e30])) == [0]
+
+
+@pytest.mark.xfail(strict=True, reason="`//` by a literal trusts a column's declared Integer type")
+def test_floor_division_of_a_decimal_declared_as_integer(connection, columns):
+    quotient = sqlalchemy.column("rate", sqlalchemy.Integer) // 2
+    assert connection.scalar(select(quotient).where(columns.id == 2)) == -4
+
+
 def test_floor_division_of_a_double_has_no_remainder_error(connection, columns):
     quotient = columns.score / 1
     for dividend in (quotient, func.abs(quotient), func.coalesce(None, quotient)):
@@ -234,8 +296,17 @@ def test_cast_of_a_double_or_text_to_numeric_is_a_decimal(connection, columns):
 
 def test_cast_to_numeric_that_would_round_is_refused(connection, columns):
     for operand in (columns.ratio, "0." + "1" * 30, sqlalchemy.column("price", Numeric(9, 3))):
-        with pytest.raises(sqlalchemy.exc.DBAPIError):
-            connection.execute(select(cast(operand, Numeric), columns.id))
+        statement = select(cast(operand, Numeric), columns.id)
+        with pytest.raises(sqlalchemy.exc.OperationalError, match="execution_failed") as caught:
+            connection.execute(statement)
+        # A node withholds the engine's message, so a local engine shows the cause.
+        with duckdb.connect() as database:
+            database.execute("CREATE SCHEMA alliance")
+            database.from_arrow(pyarrow.table(COLUMNS)).create("alliance.events")
+            with pytest.raises(
+                duckdb.Error, match=r"^Invalid Input Error: the cast to Numeric needs"
+            ):
+                database.execute(caught.value.statement, caught.value.params).fetchall()
     statement = select(cast(columns.iban, Numeric(9, 4))).where(columns.id == 0)
     assert connection.scalar(statement) == 7
 

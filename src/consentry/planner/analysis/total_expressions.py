@@ -130,6 +130,7 @@ def has_uniform_cost(expression: Expression) -> bool:
     is_listed = (
         expression.kind == "cast"
         or name in _UNIFORM_OPERATIONS
+        or _is_quotient_decrement(expression)
         or (name in _UNARY_FUNCTIONS and len(children) == 1)
         or (name == "COALESCE" and not get_column_indexes(*children[1:]))  # It tests only for NULL
     )
@@ -223,9 +224,30 @@ def _is_total_operation(expression: Expression, digit_count_max: int) -> bool:
         others = [strip_casts(child) for child in children]
         del others[1 if name == "date_trunc" else 0]
         return all(item.kind == "constant" and pattern.fullmatch(item.name) for item in others)
+    if name == "-":
+        return _is_quotient_decrement(expression)
     if name in _DATE_PARTS:
         return name in _list_defined_parts(children[0].type)
     return name in _FUNCTIONS or (name in _DOUBLE_FUNCTIONS and expression.type == "DOUBLE")
+
+
+def _is_quotient_decrement(expression: Expression) -> bool:
+    """Match `x // n - CAST(boolean AS INTEGER)`, which cannot overflow a signed type if n >= 2."""
+    is_signed = expression.type in INTEGER_TYPES and not expression.type.startswith("U")
+    if not is_signed or expression.name != "-" or len(expression.children) != 2:
+        return False
+    quotient, decrement = map(strip_casts, expression.children)
+    if (quotient.kind, quotient.name, decrement.type) != ("function", "//", "BOOLEAN"):
+        return False
+    divisor = strip_casts(quotient.children[1])
+    return (
+        divisor.kind == "constant"
+        and divisor.name != "1"
+        and _SMALL_INTEGER.fullmatch(divisor.name) is not None
+        and bool(get_column_indexes(quotient))
+        # `list_constants` does not follow the constant of a branch through the subtraction.
+        and not any(map(_list_branches, iter_subexpressions(quotient)))
+    )
 
 
 def _list_defined_parts(type_name: str) -> tuple[str, ...]:
