@@ -298,7 +298,7 @@ class ReplicatedBlobStore:
         return [key.removeprefix(prefix) for key in keys]
 
     async def _restore_missing_blobs(self) -> None:
-        """Repeat until each live blob has a verified file, or is missing on every node."""
+        """Repeat until each live blob has a verified file, is deferred, or is lost."""
         backoff = Backoff(self._environment.random, 1.0, _RESTORE_RETRY_SECONDS_MAX)
         while self.is_restoring:
             try:
@@ -316,7 +316,7 @@ class ReplicatedBlobStore:
                 await backoff.sleep()
 
     async def _fetch_missing_blobs(self, blobs: list[Blob]) -> None:
-        """Try each of `blobs` once. Fail if one remains that is neither deleted nor lost."""
+        """Try each of `blobs` once. Fail if one remains that is not deleted, lost or deferred."""
         errors = []
 
         async def fetch_blob(blob: Blob) -> None:
@@ -325,7 +325,8 @@ class ReplicatedBlobStore:
             except (LostBlobError, NotFoundError):
                 pass
             except UnavailableError as error:
-                errors.append(error)
+                if not await self.replica.can_defer_copy(blob):  # `sweep` has queued it.
+                    errors.append(error)
 
         for offset in range(0, len(blobs), _RESTORE_BATCH_SIZE):
             await gather_or_cancel(map(fetch_blob, blobs[offset : offset + _RESTORE_BATCH_SIZE]))

@@ -14,7 +14,7 @@ from consentry.model.identity import NodeId
 from consentry.model.part_files import PartFile
 from consentry.runtime.environment import Environment
 from consentry.runtime.task_index import TaskIndex
-from consentry.runtime.tasks import TaskSet
+from consentry.runtime.tasks import TaskSet, gather_or_cancel
 from consentry.tables.blob_files import BlobDirectory, VerifiedCopy, append_bytes
 from consentry.transport.hedging import hedge
 from consentry.transport.interface import Lane, Peer, Request, Transport
@@ -147,6 +147,27 @@ class BlobReplica:
         if not self.is_verified(blob, VERIFICATION_LIFETIME_SECONDS):
             repair = partial(self._repair, blob, source, is_new_result)
             await asyncio.shield(self._repairs.ensure_task(blob.blob_id, repair))
+
+    async def can_defer_copy(self, blob: Blob) -> bool:
+        """Return whether this disk is full and a majority of the nodes has a verified `blob`.
+
+        That is the durability of an acknowledged write.
+        """
+        if await self.run_io(self.files.get_free_bytes) >= FULL_DISK_BYTES:
+            return False
+        local_node = self._environment.node
+        nodes = self._environment.roster.get_member(local_node.member).node_ids
+
+        async def has_copy(node: NodeId) -> bool:
+            request = ReadBlobChunk(blob, blob.byte_count)  # Verifies the file, returns no bytes
+            try:
+                await self._transport.call(node, request, _CHUNK_TIMEOUT_SECONDS)
+            except UnavailableError:
+                return False
+            return True
+
+        results = await gather_or_cancel(has_copy(node) for node in nodes if node != local_node)
+        return 2 * sum(results) > len(nodes)
 
     async def receive(self, blob_id: str, chunks: AsyncIterable[bytes]) -> None:
         """Write `chunks` to the file of a new blob."""

@@ -158,3 +158,29 @@ def test_copy_for_a_pinned_run_may_use_half_of_the_reserve(
             assert await machines[0].read_values(snapshot_ids[2]) == [0, 1, 2]
 
     simulate(run_scenario, node_count=3)
+
+
+@pytest.mark.parametrize("has_majority", [True, False])
+def test_full_node_finishes_restoring_only_if_a_majority_has_its_missing_parts(
+    simulate, monkeypatch, has_majority
+):
+    free_mib, usage = [8192, 8192, 30], shutil.disk_usage("/")
+    monkeypatch.setattr(
+        shutil, "disk_usage", lambda path: usage._replace(free=free_mib[int(path.name)] << 20)
+    )
+
+    async def run_scenario(machines):
+        await append_ids(machines[0], range(3))
+        await asyncio.sleep(60)
+        if not has_majority:
+            await machines[1].blobs.discard(machines[1].list_files()[0])
+        await machines[2].restart()
+        await asyncio.sleep(60)
+        assert machines[2].list_files() == []
+        assert machines[2].blobs.is_restoring != has_majority
+        free_mib[2] = 8192
+        await asyncio.sleep(600)
+        assert not machines[2].blobs.is_restoring
+        assert machines[2].list_files() == machines[0].list_files() != []
+
+    simulate(run_scenario, node_count=3)
