@@ -12,3 +12,7 @@
 - **Remains:** A purge still refuses a window that has its approvals: one that is executing, or is in an escrow's queue. So it does an ordinary run
   that waits for an officer. Both are expected failures in `tests/simulation/alliance/test_purges_of_pinned_runs.py`. The quota check reserves nothing,
   so a window also waits with its pins if another run takes the running slot or the last bytes between that check and its own approval.
+- **Open, for a backlog:** A model-run test showed that four windows that become complete together all pass the check of `max_released_bytes_per_day`.
+  The first exhausts it, and a purge refuses the other three (an expected failure in the same file). Two fixes were considered, and neither was built.
+  A reservation at the check needs a size, which is unknown before the run, and a release when the window waits for another owner. One window at a time under
+  a byte quota would let a window that waits for one owner block all later ones, and would not cover other contracts' runs.

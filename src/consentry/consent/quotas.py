@@ -217,12 +217,16 @@ class Quotas:
         slot = resources.ledger.get_local(get_slot_key(parent.contract_id, 0))
         if slot is None or decode(slot.value, SlotRecord).child_id != entry.contract_id:
             return False
-        key = get_sequence_key(get_decision_prefix(parent.contract_id), 0)
-        if (record := await resources.find_record(key)) is None:
+        return await self.is_approved_without_quota(parent.contract_id, entry.contract.requester)
+
+    async def is_approved_without_quota(self, contract_id: str, requester: str) -> bool:
+        """Return whether the policy of the first decision had no quota for `requester`."""
+        key = get_sequence_key(get_decision_prefix(contract_id), 0)
+        if (record := await self._resources.find_record(key)) is None:
             return False
         version = decode(record.value, DecisionRecord).policy_version
         policy = await self._policies.read_policy_version(version)
-        return policy is None or find_quota(policy.quotas, entry.contract.requester) is None
+        return policy is None or find_quota(policy.quotas, requester) is None
 
     def delay_run(self, entry: SignedContract, run_id: str) -> WaitReason | None:
         """Under `max_running`, a run waits before it asks for permits, and is notified in turn."""

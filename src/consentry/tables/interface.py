@@ -49,6 +49,9 @@ class Tables(Protocol):
     async def list_tables(self) -> dict[str, TableInfo]:
         """Return snapshots that are no older than any acknowledged load."""
 
+    async def has_declaration(self, name: str) -> bool:
+        """Return whether a dropped table `name` had declared `complete_through`."""
+
     async def get_parts(self, snapshot_id: str) -> tuple[PartFile, ...]:
         """Return the local files of the snapshot's parts, in the same order on every node.
 

@@ -103,6 +103,9 @@ class TableStore:
     async def stop(self) -> None:
         await self._tasks.stop()
 
+    async def has_declaration(self, name: str) -> bool:
+        return await self._catalog.has_declaration(name)
+
     async def list_tables(self) -> dict[str, TableInfo]:
         version = await self._catalog.read_current()
         if self._listing[0] != version.number:

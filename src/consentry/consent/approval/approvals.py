@@ -41,6 +41,7 @@ from consentry.consent.scopes import (
     get_review_prefix,
     summarize_review,
 )
+from consentry.contracts.standing import get_window_end
 from consentry.ledger.interface import Record
 from consentry.model.encoding import decode
 from consentry.model.errors import (
@@ -213,7 +214,13 @@ class Approvals:
         tables = await self._stale_pins.choose_tables(entry.contract, current_tables)
 
         decision = assessment.decision
-        if decision is None and tables:
+        if entry.contract.parent is not None:
+            is_window = get_window_end(entry.contract) is not None
+        else:
+            is_window = entry.contract.is_parent and bool(decision and request.window_end)
+        # `find_window_wait` delays such a window, so its columns are checked after the reload.
+        awaits_reload = is_window and await self._children.has_dropped_table(entry, tables)
+        if decision is None and tables and not awaits_reload:
             check_columns(self._resources.member, entry.contract, tables)
             await check_catalog_is_current(resources, entry.contract, tables)
         if entry.contract.parent is not None:
@@ -228,7 +235,8 @@ class Approvals:
             check_unrevoked(member, decision, list(stored))
             # An officer's decision pins nothing. Later runs keep the columns of the first.
             if has_changed_columns(member, entry.contract, tables) and not (
-                await resources.ledger.read_last([get_slot_prefix(entry.contract_id)])
+                awaits_reload
+                or await resources.ledger.read_last([get_slot_prefix(entry.contract_id)])
             ):
                 check_columns(member, entry.contract, tables)
                 await check_catalog_is_current(resources, entry.contract, tables)
@@ -269,9 +277,11 @@ class Approvals:
             return quota_wait
         if entry.contract.is_parent:
             end = request.window_end
-            if end and (reason := self._children.find_window_wait(entry, end, current_tables)):
+            if end and (
+                reason := await self._children.find_window_wait(entry, end, current_tables)
+            ):
                 return reason
-            if request.is_scheduled and await self._awaits_quota(entry, request.run_id):
+            if request.is_scheduled and await self._awaits_quota(entry, request):
                 return "quota"
             return _create_approval(entry, 0, SlotRecord(request.run_id, {}), decision)
         slot, pin = await self._pin_run(entry, request, tables)
@@ -298,14 +308,16 @@ class Approvals:
             return self._quotas.delay_run(entry, request.run_id)
         return reason
 
-    async def _awaits_quota(self, parent: SignedContract, run_id: str) -> bool:
+    async def _awaits_quota(self, parent: SignedContract, request: RequestApproval) -> bool:
         """Apply the quotas to a window of `parent` before any member pins a snapshot for it."""
 
-        async def is_pinned() -> bool:
-            return False
+        async def is_admitted() -> bool:
+            return request.parent_slot == 0 and await self._quotas.is_approved_without_quota(
+                parent.contract_id, parent.contract.requester
+            )
 
-        reason = await self._quotas.admit_run(parent, run_id, is_pinned)
-        return (reason or self._quotas.delay_run(parent, run_id)) is not None
+        reason = await self._quotas.admit_run(parent, request.run_id, is_admitted)
+        return (reason or self._quotas.delay_run(parent, request.run_id)) is not None
 
     async def _is_pinned(
         self, entry: SignedContract, request: RequestApproval, assessment: Assessment

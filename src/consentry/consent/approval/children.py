@@ -56,7 +56,7 @@ class Children:
         if assessment.decision is not None:
             is_pinned = self._resources.ledger.get_local(get_slot_key(entry.contract_id, 0))
             if assessment.decision.is_approved and not is_pinned:
-                return self._find_wait_reason(entry, tables) or assessment
+                return await self._find_wait_reason(entry, tables) or assessment
             return assessment
         parent = await self._contracts.get_parent(contract)
         verify_child(parent.contract_id, parent.contract, contract)
@@ -69,19 +69,28 @@ class Children:
             raise RefusedError(error.reason, member, f"{error}{PARENT_REFUSAL_SUFFIX}") from None
         proposal = await self._renewals.derive_child_decision(entry, approval)
         if proposal.is_approved:
-            if (reason := self._find_wait_reason(entry, tables)) is not None:
+            if (reason := await self._find_wait_reason(entry, tables)) is not None:
                 return reason
             await self._claim_slot(entry, request)
         evaluation = replace(assessment.evaluation, action="approve")
         return Assessment(evaluation, assessment.policy, proposal, None, None)
 
-    def _find_wait_reason(
+    async def _find_wait_reason(
         self, entry: SignedContract, tables: Mapping[str, TableInfo]
     ) -> WaitReason | None:
         end = get_window_end(entry.contract)
-        return None if end is None else self.find_window_wait(entry, end, tables)
+        return None if end is None else await self.find_window_wait(entry, end, tables)
 
-    def find_window_wait(
+    async def has_dropped_table(
+        self, entry: SignedContract, tables: Mapping[str, TableInfo]
+    ) -> bool:
+        """Return whether `tables` lacks a table of `entry` that has declared `complete_through`."""
+        for name in entry.contract.get_tables(self._resources.member):
+            if name not in tables and await self._resources.tables.has_declaration(name):
+                return True
+        return False
+
+    async def find_window_wait(
         self, entry: SignedContract, end: float, tables: Mapping[str, TableInfo]
     ) -> WaitReason | None:
         """Return what the window up to `end` waits for. `entry` is its contract, or the parent.
@@ -91,7 +100,7 @@ class Children:
         if end > self._resources.environment.get_time():
             return "window"
         names = entry.contract.get_tables(self._resources.member)
-        if _is_complete(end, names, tables):
+        if _is_complete(end, names, tables) and not await self.has_dropped_table(entry, tables):
             return None
         waiting = self._waiting.setdefault(entry.contract.requester, {})
         other_end, _ = waiting.pop(entry.contract_id, (end, names))  # A parent has several.
@@ -108,7 +117,11 @@ class Children:
         random = self._resources.environment.random
         tables = await retry_while_unavailable(random, self._resources.tables.list_tables)
         for requester, waiting in self._waiting.items():
-            contract_ids = [key for key, item in waiting.items() if _is_complete(*item, tables)]
+            contract_ids = [
+                key
+                for key, (end, names) in waiting.items()
+                if tables.keys() >= set(names) and _is_complete(end, names, tables)
+            ]
             for contract_id in contract_ids:
                 del waiting[contract_id]
             if contract_ids:

@@ -184,6 +184,42 @@ async def purge_while_windows_wait_for_quota(seed):
         await require_ready_windows(workload, first)
 
 
+async def drop_table_while_windows_wait(seed):
+    """With an odd `seed`, the first window waits too, so the owner has no slot of the contract."""
+    async with start_workload(seed) as workload:
+        storage = workload.world.storages[OWNER]
+        now = workload.world.list_machines(OWNER)[0].environment.get_time()
+        if seed % 2:
+            storage.complete_through = datetime.fromtimestamp(0, UTC)
+        first = await _submit(workload, schedule=ScheduleDraft("5s", "5s"), max_runs=3)
+        await (asyncio.sleep(10) if seed % 2 else workload.follow_run(first, 1))
+        storage.complete_through = datetime.fromtimestamp(0, UTC)
+        storage.dropped_tables.update(TABLES)
+        await asyncio.sleep(60)
+        storage.dropped_tables.clear()
+        storage.complete_through = datetime.fromtimestamp(now + 100, UTC)
+        if seed % 2:
+            await workload.follow_run(first, 1)
+        state = first.status.state
+        workload.world.require(state == "ready", "P4", f"the first window is {state}")
+        await require_ready_windows(workload, first)
+
+
+async def add_quota_while_first_window_waits(seed):
+    """A quota does not apply to the first window of a contract that was approved before it."""
+    async with start_workload(seed) as workload:
+        storage = workload.world.storages[OWNER]
+        storage.complete_through = datetime.fromtimestamp(0, UTC)
+        first = await _submit(workload, schedule=ScheduleDraft("5s", "5s"), max_runs=1)
+        await asyncio.sleep(10)
+        await apply_quota(workload, OWNER, max_proposals_per_hour=1)
+        await workload.follow_run(await _submit(workload), 1)
+        storage.complete_through = None
+        await asyncio.wait([workload.start(workload.follow_run(first, 1))], timeout=120)
+        state = first.status.state
+        workload.world.require(state == "ready", "P4", f"the first window is {state}")
+
+
 async def require_ready_windows(workload, first):
     """Require that the two windows after the run of `first` are delivered."""
     page = await _call_requester(
@@ -253,6 +289,8 @@ STANDING_SCENARIOS = (
     wait_for_complete_tables,
     purge_while_windows_wait,
     purge_while_windows_wait_for_quota,
+    drop_table_while_windows_wait,
+    add_quota_while_first_window_waits,
     forge_children,
 )
 
@@ -307,6 +345,22 @@ MUTATIONS = {
         window_pins_before_its_quota=[
             Edit(
                 "consent.approval.approvals:Approvals._approve_run", "request.is_scheduled", "False"
+            )
+        ],
+    ),
+    **group_mutations(
+        drop_table_while_windows_wait,
+        dropped_table_counts_as_complete=[
+            Edit(f"{_CHILDREN}.has_dropped_table", "return True", "return False")
+        ],
+    ),
+    **group_mutations(
+        add_quota_while_first_window_waits,
+        later_quota_delays_first_window=[
+            Edit(
+                "consent.approval.approvals:Approvals._awaits_quota",
+                "request.parent_slot == 0",
+                "False",
             )
         ],
     ),

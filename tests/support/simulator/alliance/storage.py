@@ -32,6 +32,7 @@ class MemberStorage:
         self.snapshot_numbers = dict.fromkeys(TABLES, 1)  # A load increments one
         self.columns = COLUMNS  # Of every table
         self.complete_through = None  # Of every table
+        self.dropped_tables = set()
         self.blob_holders = {}
         self.deleted_blob_ids = set()
         self._loads = {}  # By the id of the snapshot that it created. The default is `Load()`.
@@ -94,7 +95,12 @@ class FakeStorage:
                 name, self._storage.columns, f"{name}.{number}", 1, 1, 0.0, "admin", **fields
             )
             for name, number in numbers.items()
+            if name not in self._storage.dropped_tables
         }
+
+    async def has_declaration(self, name):
+        await self._reach_majority()
+        return self._storage.complete_through is not None
 
     async def get_parts(self, snapshot_id):
         table = snapshot_id.partition(".")[0]
