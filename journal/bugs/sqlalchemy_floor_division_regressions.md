@@ -10,3 +10,4 @@
 - **Test:** `tests/integration/api/test_driver_values.py`, the tests with `floor_division` in their names.
 - **Rejected:** `FLOOR(x / n)` for integers is inexact above 2^53. The former safe operations cannot round a large negative quotient down.
 - **Failed attempt:** Matching the cast's error text in the driver's exception passed vacuously, since the exception quotes the SQL. The test now runs that SQL in a local engine.
+- **A second reading** of the planner's new form found that a filter took `TRY_CAST(x // 2 AS TINYINT) - flag` for total, although it overflows. `TRY_CAST` is now excluded: `tests/unit/planner/test_quotient_decrement.py`.

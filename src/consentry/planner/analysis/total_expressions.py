@@ -245,6 +245,8 @@ def _is_quotient_decrement(expression: Expression) -> bool:
         and divisor.name != "1"
         and _SMALL_INTEGER.fullmatch(divisor.name) is not None
         and bool(get_column_indexes(quotient))
+        # A narrowing `TRY_CAST` can return the lowest value of its type.
+        and all(part.name != "TRY_CAST" for part in iter_subexpressions(expression))
         # `list_constants` does not follow the constant of a branch through the subtraction.
         and not any(map(_list_branches, iter_subexpressions(quotient)))
     )

@@ -1,0 +1,47 @@
+"""The one subtraction that counts as total cannot overflow at the lowest value of a type."""
+
+import duckdb
+import pytest
+
+from consentry.dialect.expression_sql import format_expression
+from consentry.ir.expressions import Expression, create_column
+from consentry.planner.analysis.total_expressions import (
+    find_partial_operation,
+    has_partial_operation,
+)
+
+
+def create_decrement(column_type, divisor, cast_name):
+    operands = create_column(0, column_type), Expression("constant", column_type, str(divisor))
+    quotient = Expression("function", column_type, "//", operands)
+    if cast_name:
+        quotient = Expression("cast", "TINYINT", cast_name, (quotient,))
+    flag = Expression("cast", quotient.type, "CAST", (create_column(1, "BOOLEAN"),))
+    return Expression("function", quotient.type, "-", (quotient, flag))
+
+
+@pytest.mark.parametrize(
+    ("column_type", "value", "divisor", "cast_name", "is_total"),
+    [
+        ("TINYINT", -128, 2, None, True),
+        ("BIGINT", -(2**63), 2, None, True),
+        ("BIGINT", -(2**63), 1, None, False),
+        ("UBIGINT", 0, 2, None, False),
+        ("BIGINT", -256, 2, "CAST", False),
+        ("BIGINT", -256, 2, "TRY_CAST", False),
+    ],
+)
+def test_decrement_is_total_only_if_it_cannot_fail(
+    column_type, value, divisor, cast_name, is_total
+):
+    expression = create_decrement(column_type, divisor, cast_name)
+    assert (find_partial_operation(expression) is None) == is_total
+    assert has_partial_operation(expression) != is_total
+    sql = format_expression(expression, lambda index: f"c{index}")
+    sql = f"SELECT {sql} FROM (VALUES ('{value}'::{column_type}, true)) t(c0, c1)"
+    with duckdb.connect() as connection:
+        if is_total:
+            assert connection.execute(sql).fetchone() == (value // divisor - 1,)
+        else:
+            with pytest.raises(duckdb.OutOfRangeException):
+                connection.execute(sql).fetchone()
