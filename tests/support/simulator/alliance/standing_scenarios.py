@@ -194,8 +194,16 @@ async def drop_table_while_windows_wait(seed):
         first = await _submit(workload, schedule=ScheduleDraft("5s", "5s"), max_runs=3)
         await (asyncio.sleep(10) if seed % 2 else workload.follow_run(first, 1))
         storage.complete_through = datetime.fromtimestamp(0, UTC)
-        storage.dropped_tables.update(TABLES)
+        storage.dropped_tables.add(TABLES[0])
         await asyncio.sleep(60)
+        page = await _call_requester(
+            workload,
+            lambda node: node.gateway.list_contract_runs(
+                ANALYST, first.status.contract_id, None, 100, 1.0
+            ),
+        )
+        states = [status.state for status in page.items]
+        workload.world.require("refused" not in states, "P4", f"the windows are {states}")
         storage.dropped_tables.clear()
         storage.complete_through = datetime.fromtimestamp(now + 100, UTC)
         if seed % 2:
@@ -350,6 +358,9 @@ MUTATIONS = {
     ),
     **group_mutations(
         drop_table_while_windows_wait,
+        dropped_table_refuses_first_window=[
+            Edit("consent.approval.approvals:Approvals._approve_run", "is_window and", "False and")
+        ],
         dropped_table_counts_as_complete=[
             Edit(f"{_CHILDREN}.has_dropped_table", "return True", "return False")
         ],
