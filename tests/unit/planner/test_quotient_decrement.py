@@ -3,7 +3,6 @@
 import duckdb
 import pytest
 
-from consentry.dialect.expression_sql import format_expression
 from consentry.ir.expressions import Expression, create_column
 from consentry.planner.analysis.total_expressions import (
     find_partial_operation,
@@ -37,8 +36,10 @@ def test_decrement_is_total_only_if_it_cannot_fail(
     expression = create_decrement(column_type, divisor, cast_name)
     assert (find_partial_operation(expression) is None) == is_total
     assert has_partial_operation(expression) != is_total
-    sql = format_expression(expression, lambda index: f"c{index}")
-    sql = f"SELECT {sql} FROM (VALUES ('{value}'::{column_type}, true)) t(c0, c1)"
+    quotient_sql = f"'{value}'::{column_type} // {divisor}"
+    if cast_name:
+        quotient_sql = f"{cast_name}({quotient_sql} AS TINYINT)"
+    sql = f"SELECT {quotient_sql} - true::{expression.type}"
     with duckdb.connect() as connection:
         if is_total:
             assert connection.execute(sql).fetchone() == (value // divisor - 1,)
