@@ -49,21 +49,24 @@ def rotate_member_keys(
         client = connect(node_profile, timeout_seconds=timeout_seconds)
         return click.get_current_context().with_resource(client)
 
-    def is_serving(url: str) -> bool:
+    def find_status(url: str) -> KeyStatus | None:
         with suppress(ConsentryError, TimeoutError):
-            connect_nodes(url, timeout_seconds=_REQUEST_TIMEOUT_SECONDS).get_key_status()
-            return True
-        return False
+            return connect_nodes(url, timeout_seconds=_REQUEST_TIMEOUT_SECONDS).get_key_status()
+        return None
 
+    status_urls = _list_status_urls(identity, profile, revoked)
     try:
-        statuses = [connect_nodes(*_list_status_urls(identity, profile, revoked)).get_key_status()]
+        statuses = [connect_nodes(*status_urls).get_key_status()]
     except _UNAVAILABLE_ERRORS as error:
         identity.check_revocable(revoked)
         raise UnavailableError(
             f"start the nodes, or pass a --profile with their current URLs: {error}"
         ) from None
-    stored_identity = identity
-    identity = _follow_addresses(identity, statuses[0].document, revoked, is_serving)
+    if not revoked:  # The first node to answer may be one whose revocation `identity` lacks.
+        statuses += filter(None, map(find_status, status_urls))
+    document = max((item.document for item in statuses), key=lambda item: item.version)
+    stored_identity, profile = identity, profile.add_revocations(document)
+    identity = _follow_addresses(identity, document, revoked, lambda url: bool(find_status(url)))
     pending_indexes = set(identity.revoked_indexes).intersection(identity.unissued_indexes)
     is_repeated = revoked <= pending_indexes if revoked else identity.is_rotating
     if is_repeated or stored_identity.is_rotating:

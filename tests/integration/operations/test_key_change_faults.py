@@ -119,3 +119,28 @@ def test_rotation_waits_for_a_paused_node_within_its_timeout(tmp_path):
         finally:
             timer.cancel()
             process.send_signal(signal.SIGCONT)
+
+
+@pytest.mark.parametrize("index", [0, 1])
+def test_outdated_identity_keeps_no_address_of_a_running_revoked_node(tmp_path, index):
+    with Bank(tmp_path, "bank_a", 3) as bank:
+        bank.start_nodes()
+        directory = MemberDirectory(bank.member_directory)
+        outdated_identity = directory.load_identity()
+        outdated_profile = directory.admin_profile_path.read_bytes()
+        change_keys(bank, "revoke-node", index)
+        revoked_process = bank.processes.pop(index)
+        try:
+            bank.hosts[index] = allocate_host()
+            bank.replace_node(index, "--node", bank.hosts[index])
+            expected = directory.load_identity()
+            with bank.connect("admin") as admin:
+                admin.publish_member_document(expected.info)
+            directory.store_identity(outdated_identity)
+            directory.admin_profile_path.write_bytes(outdated_profile)
+
+            assert change_keys(bank, "rotate-keys")["state"] == "acknowledged"
+            assert directory.load_identity().endpoints == expected.endpoints
+        finally:
+            revoked_process.kill()
+            revoked_process.wait()
