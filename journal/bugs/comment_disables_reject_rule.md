@@ -6,4 +6,4 @@
 - **Fix:** Comments are removed once, before the evaluation and every search of the text.
 - **Cost:** One regular expression per evaluated rule, not timed.
 - **Test:** `tests/unit/policy/test_comments.py`
-- **Failed attempts:** The first fix missed the test for whether a rule selects by hash, and that test took any rule with only other hashes for an exclusion, even beside `startsWith`. A model-run test found both. It now disregards only a direct comparison with another hash. Moving the search to the syntax tree would also work, but the tree's decoder keeps no numbers.
+- **Failed attempts:** The first fix missed the test for whether a rule selects by hash, and that test took any rule with only other hashes for an exclusion, even beside `startsWith`. A model-run test found both. A regular expression for a comparison with another hash then missed `in [...]` and swapped operands. The test now reads the syntax tree. Moving the search to the syntax tree would also work, but the tree's decoder keeps no numbers.

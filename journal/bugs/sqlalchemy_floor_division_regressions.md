@@ -11,3 +11,4 @@
 - **Rejected:** `FLOOR(x / n)` for integers is inexact above 2^53. The former safe operations cannot round a large negative quotient down.
 - **Failed attempt:** Matching the cast's error text in the driver's exception passed vacuously, since the exception quotes the SQL. The test now runs that SQL in a local engine.
 - **A second reading** of the planner's new form found that a filter took `TRY_CAST(x // 2 AS TINYINT) - flag` for total, although it overflows. `TRY_CAST` is now excluded: `tests/unit/planner/test_quotient_decrement.py`.
+- **A leak,** which a model-run test then showed: a constant Boolean that is cast through `BIT` gave a large decrement, whose overflow revealed whether one row had a value below a bound. The decrement must now read a column, so that each of its casts is checked, and the divisor may be cast only between integer types.

@@ -13,7 +13,6 @@ from consentry.wire.contract import Contract
 _HASH_FORMAT_VERSION = 1
 _TEXT_PREFIX_LENGTH = 32
 _TEMPLATE_HASH = re.compile(r"[0-9a-f]{64}")
-_HASH_USE = re.compile(r"""template_hash(?:\s*[=!]=\s*["']([0-9a-f]{64})["'])?""")
 _CANDIDATE_COUNT_MAX = 512  # All subsets of 9 columns
 _CACHE_SIZE = 64
 
@@ -40,12 +39,6 @@ def get_template_hash(contract: Contract) -> str:
 def has_same_text(template_hash: str, other_hash: str) -> bool:
     """Return whether two template hashes differ at most in their columns."""
     return template_hash[:_TEXT_PREFIX_LENGTH] == other_hash[:_TEXT_PREFIX_LENGTH]
-
-
-def may_select_by_hash(expression: str, contract: Contract) -> bool:
-    """Return whether `expression` reads the template hash, except to compare it with another."""
-    compared_hashes = _HASH_USE.findall(expression)  # An empty item is any other use
-    return any(not item or item == get_template_hash(contract) for item in compared_hashes)
 
 
 def find_same_text_hashes(text: str, contract: Contract) -> list[str]:

@@ -11,12 +11,12 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from consentry.contracts import validation
-from consentry.contracts.hashes import may_select_by_hash
+from consentry.contracts.hashes import get_template_hash
 from consentry.ir.plan import ColumnUse
 from consentry.model.conversion import convert_document, describe_value
 from consentry.model.documents import load_document, reraise_as
 from consentry.model.errors import InvalidPolicyError, InvalidRequestError
-from consentry.policy.expressions import remove_comments
+from consentry.policy.literals import may_select_hash
 from consentry.policy.preconditions import check_preconditions
 from consentry.policy.quotas import Quota, check_quotas
 from consentry.policy.retention import RetentionEntry, normalize_entry
@@ -95,7 +95,11 @@ class Policy(Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True
     def is_hash_entry(self, name: str | None, contract: Contract) -> bool:
         """Return whether the entry `name`, which matches `contract`, selects it by its hash."""
         return any(
-            isinstance(entry, Template) or may_select_by_hash(remove_comments(entry.when), contract)
+            isinstance(entry, Template)
+            or (
+                "template_hash" in entry.when
+                and may_select_hash(entry.when, get_template_hash(contract))
+            )
             for entry in self.entries
             if entry.name == name
         )

@@ -37,6 +37,7 @@ _FORMATS = {
 }
 _LOWER_CASE_KINDS = ("table", "column", "name")
 _COLUMN_SUFFIX = "column suffix"
+_TEMPLATE_HASH = Node("identifier", "contract.template_hash")
 
 
 @dataclass(frozen=True, slots=True)
@@ -68,6 +69,19 @@ def iter_literals(expression: str) -> Iterator[tuple[str, str]]:
 def list_column_suffixes(expression: str) -> list[str]:
     """Return each `name` for which `expression` tests a column with `endsWith(".name")`."""
     return [text for text, kind in _list_comparisons(expression) if kind == _COLUMN_SUFFIX]
+
+
+def may_select_hash(expression: str, template_hash: str) -> bool:
+    """Return whether `expression` reads the template hash, except to compare it with others."""
+    return _selects_hash(RULE_DIALECT.parse_expression(expression), template_hash)
+
+
+def _selects_hash(node: Node, template_hash: str) -> bool:
+    if node.text in ("_==_", "_!=_", "@in") and _TEMPLATE_HASH in node.children:
+        other = node.children[1 - node.children.index(_TEMPLATE_HASH)]
+        items = other.children if other.kind == "list" else (other,)
+        return any(item.kind != "string" or item.text == template_hash for item in items)
+    return node == _TEMPLATE_HASH or any(_selects_hash(n, template_hash) for n in node.children)
 
 
 def check_literals(

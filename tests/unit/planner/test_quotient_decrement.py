@@ -2,6 +2,7 @@
 
 import duckdb
 import pytest
+from msgspec.structs import replace
 
 from consentry.ir.expressions import Expression, create_column
 from consentry.planner.analysis.total_expressions import (
@@ -46,3 +47,22 @@ def test_decrement_is_total_only_if_it_cannot_fail(
         else:
             with pytest.raises(duckdb.OutOfRangeException):
                 connection.execute(sql).fetchone()
+
+
+@pytest.mark.parametrize("operand_name", ["divisor", "flag"])
+def test_constant_that_casts_can_change_is_not_total(operand_name):
+    """`true::VARCHAR::BLOB::BIT::INTEGER` is 1953658213, and `2::BOOLEAN::INTEGER` is 1."""
+    expression = create_decrement("INTEGER", 2, None)
+    quotient, flag = expression.children
+    column, divisor = quotient.children
+    if operand_name == "divisor":
+        for type_name in ("BOOLEAN", "INTEGER"):
+            divisor = Expression("cast", type_name, "CAST", (divisor,))
+    else:
+        flag = Expression("constant", "BOOLEAN", "true")
+        for type_name in ("VARCHAR", "BLOB", "BIT", "INTEGER"):
+            flag = Expression("cast", type_name, "CAST", (flag,))
+    changed = replace(expression, children=(replace(quotient, children=(column, divisor)), flag))
+    assert find_partial_operation(expression) is None
+    assert find_partial_operation(changed) == changed
+    assert has_partial_operation(changed)

@@ -244,7 +244,9 @@ def _is_quotient_decrement(expression: Expression) -> bool:
         divisor.kind == "constant"
         and divisor.name != "1"
         and _SMALL_INTEGER.fullmatch(divisor.name) is not None
-        and bool(get_column_indexes(quotient))
+        # Other casts of a constant, as through BIT, can give any value, and no caller checks them.
+        and all(part.type in INTEGER_TYPES for part in iter_subexpressions(quotient.children[1]))
+        and all(map(get_column_indexes, (quotient, decrement)))
         # A narrowing `TRY_CAST` can return the lowest value of its type.
         and all(part.name != "TRY_CAST" for part in iter_subexpressions(expression))
         # `list_constants` does not follow the constant of a branch through the subtraction.
