@@ -428,3 +428,27 @@ def test_array_parameter_binds_its_values(driver, array, expected):
 def test_array_parameter_that_would_change_is_refused(driver, array):
     with pytest.raises(dbapi.ProgrammingError, match=r"parameters\.items|character"):
         driver.cursor().execute("SELECT $items FROM alliance.events", {"items": array})
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=sqlalchemy.exc.DBAPIError,
+    reason="The list's DECIMAL type has too few integer digits for the BIGINT",
+)
+def test_large_bigint_matches_a_list_with_a_float_of_many_decimals(connection, columns):
+    assert select_ids(connection, columns, columns.card.in_([5, 1.2345678901234567e-7])) == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=sqlalchemy.exc.DBAPIError, reason="The product's scale exceeds 38"
+)
+def test_product_of_two_unscaled_casts_to_numeric_is_computed(connection, columns):
+    factor = cast(columns.ratio, Numeric)
+    assert connection.scalar(select(factor * factor).where(columns.id == 0)) == Decimal("0.01")
+
+
+@pytest.mark.xfail(
+    strict=True, raises=sqlalchemy.exc.DBAPIError, reason="`// 1` fails on UBIGINT 2**64 - 1"
+)
+def test_floor_division_of_the_largest_ubigint_by_one_is_exact(connection, columns):
+    assert connection.scalar(select(columns.unsigned // 1).where(columns.id == 0)) == 2**64 - 1
