@@ -34,3 +34,8 @@ Run 2 had the same seed and limits, without that other test. The shared disk is 
 That other test ran three alliances of 120 nodes on two cores, to find why one of 24 simultaneous `rotate-keys` commands had once exited with 1.
 Then 55 of 72 did, each because one request took over 10 s. A request may now take the command's `--timeout`. One such alliance alone converged in 41 s, twice.
 Each roster version still stores all members' documents, so those 24 rotations write 3 GB.
+
+## Clients' histories
+
+At afb83dcc, a separate checker read six minutes of clients' requests under kills, pauses, partitions, old and empty disks, with all revocation scopes.
+It found no violation in 1,491 runs, 1,662 deliveries and 1,386 table changes, and detected each of 15 deliberate edits of that history.
