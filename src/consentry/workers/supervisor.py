@@ -9,6 +9,7 @@ import io
 import math
 import os
 import shutil
+from collections import Counter
 from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
@@ -29,6 +30,8 @@ _SHORT_ACTIVITY_SECONDS = 0.5  # Too short to fill the memory and then spill muc
 _LARGE_JOB_MARGIN_BYTES = 512 << 20
 _LARGE_JOB_DISK_BYTES = 64 << 20
 _SMALL_JOB_DISK_BYTES = 1 << 20  # Less than this is no threat to the reserve
+_GROWTH_WINDOW_SECONDS = 5.0  # An activity that has written nothing for this long fills no disk
+_DELETION_SECONDS = 2.0  # For a stopped activity's files, before the margin stops another
 # CPU time, since on a busy host even the smallest job can take seconds.
 _DEMOTION_CPU_SECONDS = 30.0
 _CONTENDED_DEMOTION_CPU_SECONDS = 3.0
@@ -52,6 +55,8 @@ class Activity:
 class _Entry:
     started_at: float
     interrupt: Callable[[Exception], None]
+    disk_bytes: int  # To within `_SMALL_JOB_DISK_BYTES`
+    grown_at: float = -math.inf  # The time at which `disk_bytes` last increased
     initial_cpu_seconds: float | None = None  # Of the worker, at the first check
     cpu_seconds: float = 0.0
     checked_at: float = -math.inf
@@ -69,18 +74,19 @@ class Supervisor:
         self._config = config
         self._entries: dict[Activity, _Entry] = {}
         self._timer: asyncio.TimerHandle | None = None
+        self._margin_suspended_until = -math.inf
 
     @asynccontextmanager
     async def supervise(self, activity: Activity) -> AsyncIterator[None]:
         """Past a limit, kill the worker, cancel the body and raise `LimitError`.
 
-        Raises `DiskWriteError` instead if the node's free disk space nears the ledger's reserve.
+        Raises `DiskWriteError` instead if the activity fills the disk up to the ledger's reserve.
         """
         loop = asyncio.get_running_loop()
         async with allow_interruption() as interrupt:
             if activity.worker is not None:
                 self._demote_competitors(activity.requester)
-            self._entries[activity] = _Entry(loop.time(), interrupt)
+            self._entries[activity] = _Entry(loop.time(), interrupt, activity.get_staged_bytes())
             if self._timer is None:
                 self._timer = loop.call_later(_CHECK_INTERVAL_SECONDS, self._check_activities)
             try:
@@ -113,21 +119,45 @@ class Supervisor:
                 if loop.time() - entry.started_at > _SHORT_ACTIVITY_SECONDS:
                     disk_bytes += worker.get_spill_bytes()
                 _record_cpu_time(entry, worker)
+            _record_disk_bytes(entry, disk_bytes, loop.time())
             error: ConsentryError | None = self._check_sizes(activity, disk_bytes)
             if worker is not None and worker.get_private_bytes() > activity.memory_bytes_max:
                 error = MemoryLimitError("the memory limit")
             elif worker is not None and _has_too_many_threads(worker):
                 error = LimitError(f"the limit of {_FUNCTION_THREAD_COUNT_MAX} threads")
-            elif disk_bytes > _SMALL_JOB_DISK_BYTES and self._is_disk_full(disk_bytes):
-                error = error or DiskWriteError("the node's disk has no free space for the job")
             if error := error or self._check_duration(loop.time() - entry.started_at):
-                if worker is not None:
-                    worker.kill()
-                del self._entries[activity]
-                entry.interrupt(error)
+                self._stop_activity(activity, error)
+        for activity in self._choose_disk_victims(loop.time()):
+            error = DiskWriteError("the node's disk has no free space for the job")
+            self._stop_activity(activity, error)
 
-    def _is_disk_full(self, disk_bytes: int) -> bool:
-        return shutil.disk_usage(self._config.directory).free < _get_floor(disk_bytes)
+    def _stop_activity(self, activity: Activity, error: ConsentryError) -> None:
+        if activity.worker is not None:
+            activity.worker.kill()
+        self._entries.pop(activity).interrupt(error)
+
+    def _choose_disk_victims(self, now: float) -> list[Activity]:
+        """Return the largest growing activity at the margin, and all growing ones at the reserve."""
+        sizes = {
+            activity: entry.disk_bytes
+            for activity, entry in self._entries.items()
+            if now - entry.grown_at < _GROWTH_WINDOW_SECONDS
+        }
+        if not sizes:
+            return []
+        spare_bytes = shutil.disk_usage(self._config.directory).free - DISK_RESERVE_BYTES
+        if spare_bytes < 0:
+            return list(sizes)
+        if spare_bytes >= _LARGE_JOB_MARGIN_BYTES or now < self._margin_suspended_until:
+            return []
+        totals: Counter[str] = Counter()  # A stage has many tasks. A stream has no requester
+        for activity, disk_bytes in sizes.items():
+            totals[activity.requester] += disk_bytes if activity.requester else 0
+        large = [activity for activity in sizes if sizes[activity] > _LARGE_JOB_DISK_BYTES]
+        if not large:
+            return []
+        self._margin_suspended_until = now + _DELETION_SECONDS
+        return [max(large, key=lambda item: (totals[item.requester] or sizes[item], sizes[item]))]
 
     def _check_sizes(self, activity: Activity, disk_bytes: int) -> LimitError | None:
         config, result_file = self._config, activity.result_file
@@ -174,9 +204,10 @@ def _demote_worker(activity: Activity) -> None:
         activity.worker.demote()
 
 
-def _get_floor(disk_bytes: int) -> int:
-    """Return the free disk space below which an activity that uses `disk_bytes` is stopped."""
-    return DISK_RESERVE_BYTES + (disk_bytes > _LARGE_JOB_DISK_BYTES) * _LARGE_JOB_MARGIN_BYTES
+def _record_disk_bytes(entry: _Entry, disk_bytes: int, now: float) -> None:
+    if disk_bytes > entry.disk_bytes + _SMALL_JOB_DISK_BYTES:
+        entry.disk_bytes, entry.grown_at = disk_bytes, now
+    entry.disk_bytes = min(entry.disk_bytes, disk_bytes)
 
 
 def _get_file_bytes(file: io.FileIO) -> int:

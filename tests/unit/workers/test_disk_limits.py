@@ -1,0 +1,66 @@
+"""The activities that the supervisor stops when the disk fills."""
+
+import asyncio
+import shutil
+from types import SimpleNamespace
+
+import pytest
+
+from consentry.model.errors import DiskWriteError
+from consentry.wire.storage import DISK_RESERVE_BYTES
+from consentry.workers.supervisor import Activity, Supervisor
+from tests.support.simulator.loop import SimulatedLoop
+
+MIB = 1 << 20
+DISK_BYTES = 2048 * MIB  # Beside the reserve
+
+
+@pytest.fixture
+def run_jobs(tmp_path, monkeypatch):
+    """Return a function from each job's initial MiB and growth to the stopped jobs and the peak."""
+    used_bytes, stopped_names, totals = {}, set(), []
+
+    def get_disk_usage(path):
+        return SimpleNamespace(free=DISK_RESERVE_BYTES + DISK_BYTES - sum(used_bytes.values()))
+
+    async def run_job(supervisor, name, initial_mib, growth_mib):
+        used_bytes[name] = initial_mib * MIB
+        try:
+            async with supervisor.supervise(Activity(get_staged_bytes=lambda: used_bytes[name])):
+                for _ in range(100):
+                    await asyncio.sleep(0.1)
+                    used_bytes[name] += growth_mib * MIB
+                    totals.append(sum(used_bytes.values()))
+        except DiskWriteError:
+            stopped_names.add(name)
+            await asyncio.sleep(0.2)  # The deletion of its files
+        del used_bytes[name]
+
+    async def run_all(jobs):
+        limits = {"job_disk_bytes": 1 << 40, "job_timeout_seconds": 60, "memory_bytes": 1 << 30}
+        supervisor = Supervisor(SimpleNamespace(directory=tmp_path, **limits))
+        await asyncio.gather(*(run_job(supervisor, name, *sizes) for name, sizes in jobs.items()))
+        return stopped_names, max(totals)
+
+    monkeypatch.setattr(shutil, "disk_usage", get_disk_usage)
+    return lambda jobs: SimulatedLoop().run(run_all(jobs))
+
+
+@pytest.mark.parametrize(
+    "other_job",
+    [
+        pytest.param((92, 0), id="idle"),
+        pytest.param((1200, 0), id="idle_and_larger"),
+        pytest.param((92, 2), id="growing_and_smaller"),
+    ],
+)
+def test_full_disk_stops_only_the_job_that_fills_it(run_jobs, other_job):
+    stopped_names, _ = run_jobs({"other": other_job, "exploding": (92, 50)})
+    assert stopped_names == {"exploding"}
+
+
+@pytest.mark.parametrize("job_count", [4, 16])
+def test_concurrent_exploding_jobs_are_stopped_at_the_reserve(run_jobs, job_count):
+    stopped_names, peak_bytes = run_jobs(dict.fromkeys(range(job_count), (0, 25)))
+    assert len(stopped_names) == job_count
+    assert peak_bytes <= DISK_BYTES + job_count * 25 * MIB  # The growth between two checks
