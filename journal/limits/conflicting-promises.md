@@ -27,6 +27,6 @@ test that is marked as an expected failure, or that asserts the limit which the 
 | A group's size is its row count | An `ENUM` key | The planner cannot measure that statement | The same |
 | Only `_owner` is a reserved column name | Names that contain `__consentry` | The planner generates such names | The same |
 | Other members see only tables, columns and types | The catalog has parts of the policy, and the revoked escrows and counterparties | Requesters choose escrows and plan with them | `test_catalogs.py` |
-| `limits.memory_bytes` is the budget of all jobs | Two retries may each take a quarter in addition | An endless retry would block the others | `test_memory_budget.py` |
+| `limits.memory_bytes` is the budget of all jobs | Two retries may each get a quarter in addition, within the [measured bound](../memory-budget.md) of 5/4 | An endless retry would block the others | `test_memory_budget.py` |
 | `end-recovery` needs a running majority | Their clocks must agree too | The hold needs the majority's time | `test_recovery.py` |
 | A function may return any frame, and use threads | pandas periods; over 512 threads | Periods would be delivered as other values; threads could exhaust the host | `test_functions.py` |

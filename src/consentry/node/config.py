@@ -48,7 +48,8 @@ def _get_core_count() -> int:
 class NodeLimits(Struct, frozen=True, kw_only=True):
     """Limits on escrow jobs. The defaults assume that the node has the machine to itself."""
 
-    memory_bytes: int = field(default_factory=lambda: psutil.virtual_memory().total * 3 // 4)
+    # Workers may use 5/4 of it and downloads 1/8, which leaves a sixth of the machine's memory.
+    memory_bytes: int = field(default_factory=lambda: psutil.virtual_memory().total * 3 // 5)
     thread_count: int = field(default_factory=_get_core_count)  # Per job
     job_count: int = field(default_factory=lambda: max(_get_core_count(), 2))
     intermediate_bytes: int = 20 * 1024**3

@@ -6,6 +6,7 @@ for an interrupt only between vectors.
 
 import asyncio
 import io
+import logging
 import math
 import os
 import shutil
@@ -16,9 +17,11 @@ from dataclasses import dataclass
 
 from consentry.model.errors import ConsentryError, DiskWriteError
 from consentry.runtime.interruption import allow_interruption
+from consentry.runtime.preemption import PreemptedError
 from consentry.wire.storage import DISK_RESERVE_BYTES
 from consentry.workers.config import EngineConfig
 from consentry.workers.handle import Worker
+from consentry.workers.memory_budget import MemoryBudget
 from consentry.workers.messages import LimitError, MemoryLimitError
 
 _CHECK_INTERVAL_SECONDS = 0.05
@@ -38,6 +41,12 @@ _CONTENDED_DEMOTION_CPU_SECONDS = 3.0
 # A function's threads count against the process limit that it shares with the node.
 _FUNCTION_THREAD_COUNT_MAX = 512
 
+_logger = logging.getLogger(__name__)
+
+
+class _MemoryShortageError(Exception):
+    """The activity is within its own limit, but all activities together exceed the node's."""
+
 
 @dataclass(frozen=True, kw_only=True, eq=False)
 class Activity:
@@ -45,7 +54,9 @@ class Activity:
 
     requester: str = ""
     worker: Worker | None = None  # Runs nothing else. Its spill directory counts as disk use
+    job: object = None  # Identical for the activities that cannot finish without each other
     memory_bytes_max: int = 0
+    memory_files: Collection[io.FileIO] = ()  # They count against the node's budget only
     files: Collection[io.FileIO] = ()
     result_file: io.FileIO | None = None
     get_staged_bytes: Callable[[], int] = int
@@ -75,17 +86,34 @@ class Supervisor:
         self._entries: dict[Activity, _Entry] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._margin_suspended_until = -math.inf
+        self._memory = MemoryBudget(config.memory_bytes)
 
     @asynccontextmanager
     async def supervise(self, activity: Activity) -> AsyncIterator[None]:
         """Past a limit, kill the worker, cancel the body and raise `LimitError`.
 
         Raises `DiskWriteError` instead if the activity fills the disk up to the ledger's reserve.
+        If it must yield its memory, raises `PreemptedError` once it may restart.
         """
+        if (worker := activity.worker) is None:
+            async with self._enforce_limits(activity):
+                yield
+            return
+        self._demote_competitors(activity.requester)
+        usage = self._memory.add_worker(worker, activity.requester, activity.job)
+        try:
+            async with self._enforce_limits(activity):
+                yield
+        except _MemoryShortageError:
+            await self._memory.wait_for_memory(usage)
+            raise PreemptedError("other jobs and scans occupy the node's memory") from None
+        finally:
+            self._memory.remove_worker(worker)
+
+    @asynccontextmanager
+    async def _enforce_limits(self, activity: Activity) -> AsyncIterator[None]:
         loop = asyncio.get_running_loop()
         async with allow_interruption() as interrupt:
-            if activity.worker is not None:
-                self._demote_competitors(activity.requester)
             self._entries[activity] = _Entry(loop.time(), interrupt, activity.get_staged_bytes())
             if self._timer is None:
                 self._timer = loop.call_later(_CHECK_INTERVAL_SECONDS, self._check_activities)
@@ -114,14 +142,17 @@ class Supervisor:
         for activity, entry in list(self._entries.items()):
             if not _claim_check(entry, activity.worker, loop.time()):
                 continue
-            worker, disk_bytes = activity.worker, _count_file_bytes(activity)
+            worker, disk_bytes, private_bytes = activity.worker, _count_file_bytes(activity), 0
             if worker is not None:
                 if loop.time() - entry.started_at > _SHORT_ACTIVITY_SECONDS:
                     disk_bytes += worker.get_spill_bytes()
                 _record_cpu_time(entry, worker)
+                private_bytes = worker.get_private_bytes()
+                file_bytes = sum(map(_get_file_bytes, activity.memory_files))
+                self._memory.record_usage(worker, private_bytes + file_bytes)
             _record_disk_bytes(entry, disk_bytes, loop.time())
             error: ConsentryError | None = self._check_sizes(activity, disk_bytes)
-            if worker is not None and worker.get_private_bytes() > activity.memory_bytes_max:
+            if private_bytes > activity.memory_bytes_max:
                 error = MemoryLimitError("the memory limit")
             elif worker is not None and _has_too_many_threads(worker):
                 error = LimitError(f"the limit of {_FUNCTION_THREAD_COUNT_MAX} threads")
@@ -130,14 +161,19 @@ class Supervisor:
         for activity in self._choose_disk_victims(loop.time()):
             error = DiskWriteError("the node's disk has no free space for the job")
             self._stop_activity(activity, error)
+        victims = self._memory.reclaim_memory()
+        for activity in [item for item in self._entries if item.worker in victims]:
+            _logger.warning("restarting a worker for memory: requester=%r", activity.requester)
+            self._stop_activity(activity, _MemoryShortageError())
 
-    def _stop_activity(self, activity: Activity, error: ConsentryError) -> None:
+    def _stop_activity(self, activity: Activity, error: Exception) -> None:
         if activity.worker is not None:
             activity.worker.kill()
+            self._memory.remove_worker(activity.worker)
         self._entries.pop(activity).interrupt(error)
 
     def _choose_disk_victims(self, now: float) -> list[Activity]:
-        """Return the largest growing activity at the margin, and all growing ones at the reserve."""
+        """Of the growing activities, return the largest at the margin, and all at the reserve."""
         sizes = {
             activity: entry.disk_bytes
             for activity, entry in self._entries.items()

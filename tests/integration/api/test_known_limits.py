@@ -51,7 +51,6 @@ def finish_run(alliance, contract):
     return run
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each function has its own 2 GiB")
 def test_function_cannot_hold_eight_times_the_memory_budget(alliance):
     analyst = alliance.connect("bank_01")
     contract = create_contract(1, function={"name": "train", "source": FUNCTION_SOURCE})

@@ -1,3 +1,4 @@
+import asyncio
 import os
 import socket
 import textwrap
@@ -285,3 +286,16 @@ def test_function_may_use_any_frame_and_thread_count(run_scenario, body):
             await run_function(escrow, owner, body)
         except RefusedError as error:
             raise AssertionError(f"the run was refused: {error}") from error
+
+
+def test_function_that_yields_its_memory_runs_again(run_scenario, caplog):
+    body = "import time\nweights = b'x' * (800 << 20)\ntime.sleep(2)\nreturn {'n': [len(weights)]}"
+
+    @run_scenario(memory_bytes=1 << 30)
+    async def _(escrow, owner):
+        owner.write_part(ROWS_SQL)
+        function = create_function(body)
+        runs = (run_analysis(escrow, [owner], QUERIES, function=function) for _ in range(2))
+        tables = await asyncio.gather(*runs)
+        assert [table.to_pydict() for table in tables] == [{"n": [800 << 20]}] * 2
+        assert "restarting a worker for memory" in caplog.text

@@ -24,6 +24,7 @@ from consentry.workers.spawner import Spawner
 from consentry.workers.supervisor import Activity, Supervisor
 
 _LOAD_ERROR_LENGTH_MAX = 500
+_MEMORY_BYTES_MIN = 512 << 20  # The libraries that a function imports, and their threads
 
 
 class FunctionRunner:
@@ -69,6 +70,7 @@ class FunctionRunner:
         self, job: Job, query_files: dict[str, io.FileIO], output_file: io.FileIO
     ) -> None:
         memory_bytes = max(job.memory_bytes, self._config.function_memory_bytes)
+        memory_bytes = min(memory_bytes, max(self._config.memory_bytes, _MEMORY_BYTES_MIN))
         timeout_seconds = self._config.function_timeout_seconds
         worker = await self._spawner.spawn("function")
         try:
@@ -78,9 +80,11 @@ class FunctionRunner:
             activity = Activity(
                 requester=job.requester,
                 worker=worker,
+                job=job,
+                memory_files=[output_file],
                 memory_bytes_max=memory_bytes + WORKER_BASE_BYTES,
             )
-            async with asyncio.timeout(timeout_seconds), self._supervisor.supervise(activity):
+            async with self._supervisor.supervise(activity), asyncio.timeout(timeout_seconds):
                 # Until it receives `query_files`, the process has no data that a text could leak.
                 error = await _call_untrusted(
                     worker, "escrow.compute.function:load", (job.function,), str | None

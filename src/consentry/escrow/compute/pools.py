@@ -38,10 +38,14 @@ class ComputePools:
             is_preemptible=True,
         )
         self.medium_pool = ExclusivePool(
-            self._create_compute_worker, size_max, _MEDIUM_IDLE_TIMEOUT_SECONDS
+            self._create_compute_worker, size_max, _MEDIUM_IDLE_TIMEOUT_SECONDS, is_preemptible=True
         )
         self.large_pool = ExclusivePool(
-            self._create_large_worker, size_max, timeout_seconds, config.memory_bytes
+            self._create_large_worker,
+            size_max,
+            timeout_seconds,
+            config.memory_bytes,
+            is_preemptible=True,
         )
         # The escrow admits tasks by their memory, so none waits for one of these workers.
         self._stage_pool = ExclusivePool(
@@ -72,6 +76,7 @@ class ComputePools:
             activity = Activity(
                 requester=job.requester,
                 worker=worker,
+                job=job,
                 memory_bytes_max=memory_bytes + WORKER_BASE_BYTES,
                 files=files,
                 result_file=result_file,

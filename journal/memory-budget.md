@@ -1,0 +1,29 @@
+# One measured bound on a node's memory
+
+## The problem
+
+Each limit applied to one worker, and nothing bounded their sum. With the defaults of a machine with 4 GiB and 3 cores, three functions held 5,216 MiB, and
+medians of six to eight analysts 4,054 to 4,356 MiB. The nominal limits added up to far more: small jobs of up to three times `job_count` workers, spare memory,
+two retries of a quarter each, scanners, idle workers, and 2 GiB for each function.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Reserve every worker's limit in one semaphore | A small job's limit is 1 GiB and its usual need a tenth of that, and a function's is 2 GiB. A node with 4 GiB would run two functions at once, and an endless job would block all others. Not built |
+| Stop jobs when the machine's available memory is low | Ignores a container's limit, and lets other programs stop jobs. Not built |
+| Sum what the supervisor already measures, and restart the newest large job | Chosen. It changes nothing while the jobs fit |
+
+The bound is 5/4 of `limits.memory_bytes`, since DuckDB exceeds its limit by [up to 38%](job-limits.md#enforcement), and large jobs reserve three quarters.
+A bound of exactly `memory_bytes` would restart the tasks of an ordinary staged join. So the default fell from 75% to 60% of the machine instead.
+Functions have no such excess, and together get `memory_bytes`. Under 5/4 alone, three functions could still have exceeded the machine above, by calculation.
+
+- The first 128 MiB of each worker are not counted. A new one has about 60 MiB, which it shares with the fork server.
+- Idle workers are killed first. The oldest large job is never stopped, so every job finishes or reaches its time limit.
+- A job that has run for 30 s yields to an analyst who has no other large job. Otherwise endless jobs would block that analyst.
+- A stopped job keeps its inputs and its slot. It restarts when twice its growth fits, or after 30 s.
+
+## Limits
+
+A worker can exceed the bound by what it allocates in 50 ms. The oldest job's workers are bounded only by their own limits, so a function and the worker that
+exported its inputs can exceed it together. Planners, task workers and stream workers are not counted. A function that is restarted loses its work.
