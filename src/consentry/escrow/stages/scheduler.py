@@ -6,9 +6,11 @@ output. So a lost output is computed again only if a consumer has not finished r
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Sequence
+from itertools import islice
 
 from msgspec.structs import replace
 
+from consentry.escrow.stages.execution_ids import ExecutionIdIndex, format_task_key
 from consentry.escrow.stages.grouping import group_buckets
 from consentry.escrow.stages.layout import (
     STAGED_ROWS,
@@ -23,27 +25,10 @@ from consentry.protocol.merging import has_conflict
 # For each stage and node. Few transfers at a time make the buckets arrive in order.
 _LOADING_BUCKET_COUNT_MAX = 8  # More than a large source sends for one request, so requests overlap
 _STAGED_BUCKET_COUNT_MAX = 32  # Bounds the disk space of buckets that wait for a worker
+# For each node, of all stages. A started task has a call in flight, and copies of its inputs.
+_STARTED_TASK_COUNT_MAX = 32
 
 Assignment = tuple[Location, Task]
-
-
-def format_task_key(name: str, bucket: int) -> str:
-    return f"{name}/{bucket}"
-
-
-def omit_repeated_ids(inputs: Sequence[Sequence[TaskOutput]]) -> tuple[tuple[TaskOutput, ...], ...]:
-    """Keep each item of `execution_ids` in one output only. Their union and conflicts remain.
-
-    After an exchange, every output has the id of every earlier task.
-    """
-    listed: dict[str, str] = {}
-
-    def omit_listed(output: TaskOutput) -> TaskOutput:
-        added = {key: item for key, item in output.execution_ids.items() if listed.get(key) != item}
-        listed.update(added)
-        return replace(output, execution_ids=added)
-
-    return tuple(tuple(map(omit_listed, outputs)) for outputs in inputs)
 
 
 class Scheduler:
@@ -58,7 +43,10 @@ class Scheduler:
         # Both by the name of a stage or fragment, and then by the bucket that a task consumes
         self._outputs: defaultdict[str, dict[int, TaskOutput]] = defaultdict(dict)
         self._running: defaultdict[str, set[int]] = defaultdict(set)
+        self._started: dict[tuple[str, int], Location] = {}  # Stages' tasks, by their first bucket
         self._execution_ids: dict[str, str] = {}
+        self._id_index = ExecutionIdIndex()  # Has the ids of `_outputs`
+        self._block_bytes: dict[str, Counter[int]] = {}  # Caches `_sum_block_bytes`
         self._blocks: dict[
             str, dict[int, list[ShuffleBlock]]
         ] = {}  # By output id and `ShuffleBlock.bucket`
@@ -85,7 +73,7 @@ class Scheduler:
         """Return the outputs for the inputs of the result and `list_saving_inputs`, or None."""
         if not all(self._has_input(item, ()) for item in self._final_inputs):
             return None
-        return [self._select_outputs(item, ()) for item in self._final_inputs]
+        return list(self._select_inputs(self._final_inputs, ()))
 
     def start_tasks(self) -> list[Assignment]:
         """Return the tasks that can start now. Each counts as running until `end_task`."""
@@ -99,9 +87,12 @@ class Scheduler:
 
     def start_task(self, task: Task) -> None:
         self._running[task.name].update(task.buckets)
+        if (stage := self._layout.find_stage(task.name)) is not None:
+            self._started[task.name, task.buckets[0]] = self._get_location(stage, task.buckets[0])
 
     def end_task(self, task: Task, output: TaskOutput | None) -> None:
         self._running[task.name].difference_update(task.buckets)
+        self._started.pop((task.name, task.buckets[0]), None)
         if output is None:
             return
         keys = [format_task_key(task.name, bucket) for bucket in task.buckets]
@@ -111,7 +102,8 @@ class Scheduler:
         if has_conflict(
             self._execution_ids, execution_ids
         ):  # The consumers of the lost output must run again
-            self._remove_outputs(lambda item: has_conflict(execution_ids, item.execution_ids))
+            lost_ids = {key: self._execution_ids[key] for key in keys if key in self._execution_ids}
+            self._remove_outputs(lambda item: self._id_index.has_any_id(item, lost_ids))
             self._execution_ids |= execution_ids
         self.add_output(output)
 
@@ -125,7 +117,8 @@ class Scheduler:
         ):
             return
         self._execution_ids |= output.execution_ids
-        outputs |= dict.fromkeys(output.buckets, output)
+        outputs |= dict.fromkeys(output.buckets, self._id_index.extract_ids(output))
+        self._block_bytes.pop(output.name, None)
 
     def remove_worker(self, location: Location) -> None:
         """Forget the outputs at `location`, and spread its buckets over the other workers."""
@@ -141,6 +134,7 @@ class Scheduler:
 
     def _remove_outputs(self, is_selected: Callable[[TaskOutput], bool]) -> None:
         """They stay on their nodes, since a running task may be reading them."""
+        self._block_bytes.clear()
         for outputs in self._outputs.values():
             for bucket in [bucket for bucket, output in outputs.items() if is_selected(output)]:
                 del outputs[bucket]
@@ -201,31 +195,38 @@ class Scheduler:
                     yield location, Task(name, (bucket,), later_buckets=tuple(later))
 
     def _iter_stage_tasks(self, stage: Compute, pending: list[int]) -> Iterator[Assignment]:
-        layout = self._layout
+        layout, started_counts = self._layout, Counter(self._started.values())
+        pending = [
+            bucket
+            for bucket in pending
+            if started_counts[self._get_location(stage, bucket)] < _STARTED_TASK_COUNT_MAX
+        ]
+        if not pending:
+            return
         if not all(self._has_input(item, ()) for item in stage.inputs):  # Every task needs these
             return
         ready: dict[Location, list[int]] = defaultdict(list)
         inputs = [item for item in stage.inputs if not layout.is_exchanged(item)]
         for bucket in pending:
             if all(self._has_input(item, (bucket,)) for item in inputs):
-                ready[self._coordinator if stage.is_single else self._locations[bucket]].append(
-                    bucket
-                )
+                ready[self._get_location(stage, bucket)].append(bucket)
         may_group = not layout.is_local(stage) and any(len(items) > 1 for items in ready.values())
         byte_counts = self._sum_bucket_bytes(stage) if may_group else Counter()
         bytes_max = layout.group_bytes if may_group else -1
         for location, buckets in ready.items():
-            for group in group_buckets(buckets, byte_counts, bytes_max, layout.bucket_count):
-                outputs = tuple(self._select_outputs(item, group) for item in stage.inputs)
-                yield location, Task(stage.name, tuple(group), omit_repeated_ids(outputs))
+            groups = group_buckets(buckets, byte_counts, bytes_max, layout.bucket_count)
+            for group in islice(groups, _STARTED_TASK_COUNT_MAX - started_counts[location]):
+                outputs = self._select_inputs(stage.inputs, group)
+                yield location, Task(stage.name, tuple(group), outputs)
+
+    def _get_location(self, stage: Compute, bucket: int) -> Location:
+        return self._coordinator if stage.is_single else self._locations[bucket]
 
     def _sum_bucket_bytes(self, stage: Compute) -> Counter[int]:
         block_bytes: Counter[int] = Counter()
         for item in stage.inputs:
-            outputs = {o.output_id: o for o in self._outputs[item.source_name].values()}
-            for output in outputs.values() if item.distribution != "broadcast" else ():
-                for block in output.blocks:
-                    block_bytes[block.bucket] += block.byte_count
+            if item.distribution != "broadcast":
+                block_bytes.update(self._sum_block_bytes(item.source_name))
         byte_counts: Counter[int] = Counter()
         for index, byte_count in block_bytes.items():
             buckets = list_block_buckets(index, self._layout.bucket_count)
@@ -236,9 +237,23 @@ class Scheduler:
                 byte_counts[self._layout.piece_buckets[saved.piece_id]] += saved.byte_count
         return byte_counts
 
+    def _sum_block_bytes(self, name: str) -> Counter[int]:
+        """Return the size of the outputs of `name`, by `ShuffleBlock.bucket`."""
+        if (block_bytes := self._block_bytes.get(name)) is None:
+            block_bytes = self._block_bytes[name] = Counter()
+            for output in {item.output_id: item for item in self._outputs[name].values()}.values():
+                for block in output.blocks:
+                    block_bytes[block.bucket] += block.byte_count
+        return block_bytes
+
     def _has_input(self, item: TaskInput, buckets: Sequence[int]) -> bool:
         outputs = self._outputs[item.source_name]
         return all(b in outputs for b in self._layout.list_producer_buckets(item, buckets))
+
+    def _select_inputs(
+        self, items: Sequence[TaskInput], buckets: Sequence[int]
+    ) -> tuple[tuple[TaskOutput, ...], ...]:
+        return self._id_index.restore_ids([self._select_outputs(item, buckets) for item in items])
 
     def _select_outputs(self, item: TaskInput, buckets: Sequence[int]) -> tuple[TaskOutput, ...]:
         producers = self._layout.list_producer_buckets(item, buckets)

@@ -1,6 +1,7 @@
 """Runs one node's tasks of a run, all under one attempt."""
 
 import asyncio
+import sys
 from collections import defaultdict
 from collections.abc import Hashable, Mapping, Sequence
 
@@ -9,13 +10,13 @@ from msgspec.structs import replace
 from consentry.consent.resources.data import EngineResources
 from consentry.escrow.admission import Admission, format_requester
 from consentry.escrow.attempts import Execution
+from consentry.escrow.stages.execution_ids import format_task_key
 from consentry.escrow.stages.layout import (
     STAGED_ROWS,
     ExecutionLayout,
 )
 from consentry.escrow.stages.loading import BucketLoader
 from consentry.escrow.stages.messages import Location, Task, TaskOutput
-from consentry.escrow.stages.scheduler import format_task_key
 from consentry.escrow.stages.shuffle_blocks import ShuffleBlockParts, ShuffleBlockStore
 from consentry.escrow.store.objects import check_retention
 from consentry.escrow.store.step_access import StepAccess
@@ -23,6 +24,7 @@ from consentry.escrow.task_jobs import create_job
 from consentry.ir.graph import Compute, Exchange, Fetch, TaskInput
 from consentry.ir.plan import Query
 from consentry.ir.stages import format_fragment_hash, list_block_buckets
+from consentry.model.encoding import compute_digest
 from consentry.model.errors import UnavailableError
 from consentry.model.sql import quote_identifier
 from consentry.protocol.merging import verify_inputs
@@ -41,6 +43,7 @@ from consentry.workers.interface import (
 )
 
 _FETCHING_TASK_COUNT = 3  # So that one task computes while the inputs of the next arrive
+_QUEUED_TASK_COUNT = 4  # In the `memory` queue, which limits the waiters of one analyst
 _ROW_POSITION_BITS = 37
 _TASK_BITS = 1  # Tells apart the tasks that output blocks of one bucket and owner
 
@@ -70,6 +73,7 @@ class Session:
         self._tasks = TaskSet()
         self._loader = BucketLoader(resources, execution, layout, self._tasks)
         self._fetch_slots = asyncio.Semaphore(_FETCHING_TASK_COUNT)
+        self._queue_slots = asyncio.Semaphore(_QUEUED_TASK_COUNT)
         self._computations = TaskIndex[TaskOutput](self._tasks)
         self._stage_outputs: dict[Hashable, TaskOutput] = {}
         self.store = ShuffleBlockStore(resources, location, execution.workspace, self._tasks)
@@ -80,13 +84,13 @@ class Session:
     async def run_task(self, task: Task) -> TaskOutput:
         """Raises `LostInputError` if another node does not send an input."""
         execution_ids = {
-            key: value
+            sys.intern(key): sys.intern(value)  # Every task of a stage keeps the same ones
             for outputs in task.inputs
             for output in outputs
             for key, value in output.execution_ids.items()
         }
         # The successor of a coordinating node asks for tasks that were running when it joined.
-        key = task.name, task.buckets, frozenset(execution_ids.items())
+        key = task.name, task.buckets, compute_digest(sorted(execution_ids.items()))
         if key in self._stage_outputs:
             return self._stage_outputs[key]
         computation = self._computations.ensure_task(
@@ -243,7 +247,8 @@ class Session:
     ) -> TaskResult:
         layout, input_bytes = self._layout, count_input_bytes(inputs, saved_steps)
         with self._admission.create_reservation(self.priority) as reservation:
-            memory_bytes, thread_count = await reservation.reserve_slots(input_bytes)
+            async with self._queue_slots:
+                memory_bytes, thread_count = await reservation.reserve_slots(input_bytes)
             check_retention(layout.saved_steps.values(), self._resources.environment.get_time())
             job = replace(
                 create_job(self._execution, layout.graph, stage, inputs, memory_bytes),
