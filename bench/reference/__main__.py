@@ -98,7 +98,7 @@ def _create_load_options(analyses: str) -> Decorator:
         click.option("--wave", "wave_size", default=300),
         click.option("--revocations", "revocation_count", default=5, help="Per `revocation` pass."),
         click.option("--rate", default=1.0, help="Arrivals per second, of `steady` and `lookup`."),
-        click.option("--duration-seconds", default=100.0, help="Of their arrivals."),
+        click.option("--duration-seconds", default=100.0, help="Of those, and of `sustained`."),
         click.option(
             "--literal-share",
             type=click.FloatRange(0, 1),
@@ -117,7 +117,7 @@ def _create_load_options(analyses: str) -> Decorator:
             default=True,
             help="Appends and revocations during each pass.",
         ),
-        click.option("--timeout-seconds", default=300.0, help="Of one analysis."),
+        click.option("--timeout-seconds", default=300.0, help="Of one analysis, or of the drain."),
         click.option("--policy-fields", type=yaml.safe_load, default="{}", help="YAML mapping."),
         click.option("--contract-fields", type=yaml.safe_load, default="{}", help="YAML mapping."),
     )

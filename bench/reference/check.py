@@ -11,7 +11,7 @@ import pyarrow as pa
 from msgspec import Struct
 
 from bench.reference.dataset import TABLE_NAMES, Dataset, write_tables
-from bench.reference.records import Outcome, Pass, decode_table, encode_table
+from bench.reference.records import OMITTED_RESULT, Outcome, Pass, decode_table, encode_table
 from consentry.devtools.pooled import find_difference
 
 
@@ -91,6 +91,8 @@ class Verdict(Struct):
 
 def check_pass(record: Pass, cache_directory: Path, thread_count: int, stride: int = 1) -> Verdict:
     """Check every `stride`-th outcome of `record`, if it was delivered."""
+    if any(outcome.result == OMITTED_RESULT for outcome in record.outcomes):
+        raise FileNotFoundError("a pass lacks its *.results file; add it, or use --check-every 0")
     tables = PooledTables(record.dataset, cache_directory, record.appended_hours, thread_count)
     verdict = Verdict()
     for index, outcome in list(enumerate(record.outcomes))[::stride]:

@@ -77,6 +77,8 @@ def run_and_log_pass(directory: Path, output: Path, kind: str, load: Load) -> No
     record = read_pass(path)
     report = summarize_pass(record, None, [], is_detailed=False)
     log_progress(f"Not yet checked:\n{format_report(report.get('classes', {}), '  ')}")
+    names = ("throughput", "background", "repetitions", "driver")
+    log_progress(format_report({name: report[name] for name in names if name in report}))
     if revocations := summarize_revocations([record]):
         log_progress(format_report({"purpose_revocations": revocations}))
     if kind == "warm_up" and record.outcomes and not any(item.result for item in record.outcomes):

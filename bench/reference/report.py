@@ -7,8 +7,10 @@ from statistics import mean
 from typing import Any
 
 from bench.reference.check import Verdict
+from bench.reference.clients import select_series
 from bench.reference.floors import compute_floors
 from bench.reference.records import Outcome, Pass, UsageSample, UsageSpan, find_spans
+from bench.reference.sustained import summarize_repetitions, summarize_throughput
 from bench.reference.workload import CLASS_COUNTS, TEMPLATES, get_visible_name
 from bench.report import Report, get_percentile, summarize_seconds
 
@@ -74,6 +76,9 @@ def summarize_pass(
         "slowest_small": [f"{get_name(item)}@{item.escrow}" for item in slowest],
         "queue_wait_seconds": _select_metrics(record, "queue_wait_seconds"),
         "background": {k: summarize_seconds(v) for k, v in record.background_seconds.items()},
+        "throughput": summarize_throughput(record),
+        "repetitions": summarize_repetitions(record, usage),
+        "driver": record.driver,
         "revoked_open_counts": record.revoked_open_counts,
         "cost": _summarize_cost(record, list(pooled.values()), spans),
         "cpu_seconds_by_role": _sum_role_seconds(spans),
@@ -131,12 +136,7 @@ def _average(mappings: Sequence[Mapping[str, float]]) -> dict[str, float]:
 
 
 def _select_metrics(record: Pass, prefix: str, divisor: int = 1) -> dict[str, float]:
-    """Return the series under `prefix` by their last label, largest first."""
-    return {
-        series.removeprefix(f"{prefix}/"): value / divisor
-        for series, value in Counter(record.metrics).most_common()
-        if series.startswith(f"{prefix}/")
-    }
+    return {name: value / divisor for name, value in select_series(record.metrics, prefix).items()}
 
 
 def _sum_cpu_seconds(spans: Sequence[UsageSpan]) -> float:
