@@ -1,13 +1,15 @@
 """The order in which a node's scarce resources serve runs. See journal/scheduling.md."""
 
 import asyncio
+import bisect
 import heapq
 import itertools
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Iterator
 from contextlib import asynccontextmanager, contextmanager
 from contextvars import ContextVar
 from dataclasses import dataclass, field
+from operator import attrgetter
 
 from consentry.model.errors import OverloadedError
 
@@ -16,6 +18,8 @@ _QUEUE_SIZE_PER_MEMBER = 4096  # A member can name any number of analysts
 _ORDERED_COST_FACTOR = 3  # After a waiter that is admitted out of order, times its cost
 
 _current_requester = ContextVar("requester", default="")
+_arrival_indexes = itertools.count()
+_get_size_key, _get_age_key = attrgetter("size_key"), attrgetter("age_key")
 
 
 @contextmanager
@@ -32,17 +36,30 @@ def get_current_requester() -> str:
     return _current_requester.get()
 
 
-@dataclass(slots=True, eq=False)
 class Priority:
-    """One run's rank in a queue. Raising `size` demotes the run, also while it waits."""
+    """One run's rank in a queue. A change of `size` also moves the run's waiters."""
 
-    requester: str = ""  # "<member>/<user>"
-    size: float = 0  # The run's estimated use of the resource, in any unit that all runs share
-    arrival_index: int = field(default_factory=itertools.count().__next__)
+    __slots__ = ("_size", "arrival_index", "member", "requester", "waiters")
+
+    def __init__(self, requester: str = "", size: float = 0) -> None:
+        self.requester = requester  # "<member>/<user>"
+        self.member = requester.partition("/")[0]
+        self.arrival_index = next(_arrival_indexes)
+        self.waiters: dict[_Waiter, _WaiterQueue] = {}
+        self._size = size
 
     @property
-    def member(self) -> str:
-        return self.requester.partition("/")[0]
+    def size(self) -> float:
+        """The run's estimated use of the resource, in any unit that all runs share."""
+        return self._size
+
+    @size.setter
+    def size(self, size: float) -> None:
+        if size != self._size:
+            self._size = size
+            for waiter, queue in list(self.waiters.items()):
+                queue.remove_waiter(waiter)
+                queue.add_waiter(waiter)
 
 
 @dataclass(slots=True, eq=False)
@@ -51,6 +68,63 @@ class _Waiter:
     weight: int
     cost: float
     admitted: asyncio.Future[None]
+    index: int = field(default_factory=itertools.count().__next__)
+    size_key: tuple[float, ...] = ()  # As of its insertion into the queue
+
+    @property
+    def age_key(self) -> tuple[int, int]:
+        return self.priority.arrival_index, self.index
+
+
+class _WaiterQueue:
+    """Keeps the waiters sorted in each order of service."""
+
+    def __init__(self) -> None:
+        self.by_size: list[_Waiter] = []
+        self.by_age: list[_Waiter] = []
+        self.by_member: dict[str, dict[str, list[_Waiter]]] = {}  # Then by requester and by size
+
+    def add_waiter(self, waiter: _Waiter) -> None:
+        priority = waiter.priority
+        priority.waiters[waiter] = self
+        waiter.size_key = (priority.size, *waiter.age_key)
+        own = self.by_member.setdefault(priority.member, {}).setdefault(priority.requester, [])
+        for waiters, get_key in self._list_indexes(own):
+            bisect.insort(waiters, waiter, key=get_key)
+
+    def remove_waiter(self, waiter: _Waiter) -> None:
+        """`waiter` may have been removed already."""
+        priority = waiter.priority
+        if priority.waiters.pop(waiter, None) is None:
+            return
+        by_requester = self.by_member[priority.member]
+        for waiters, get_key in self._list_indexes(own := by_requester[priority.requester]):
+            del waiters[bisect.bisect_left(waiters, get_key(waiter), key=get_key)]
+        if not own:
+            del by_requester[priority.requester]
+        if not by_requester:
+            del self.by_member[priority.member]
+
+    def iter_by_turn(self, last_turns: dict[str, int]) -> Iterator[_Waiter]:
+        """Yield each requester's smallest waiter, least recently admitted member first."""
+
+        def get_member_turn(member: str) -> int:
+            return last_turns.get(member, 0)
+
+        def get_rank(waiter: _Waiter) -> tuple[float, ...]:
+            return last_turns.get(waiter.priority.requester, 0), *waiter.size_key
+
+        by_member = self.by_member
+        for _, members in itertools.groupby(
+            sorted(by_member, key=get_member_turn), get_member_turn
+        ):
+            heads = (own[0] for member in members for own in by_member[member].values())
+            yield from sorted(heads, key=get_rank)
+
+    def _list_indexes(
+        self, own: list[_Waiter]
+    ) -> list[tuple[list[_Waiter], "attrgetter[tuple[float, ...]]"]]:
+        return [(self.by_size, _get_size_key), (own, _get_size_key), (self.by_age, _get_age_key)]
 
 
 class PrioritySemaphore:
@@ -65,12 +139,14 @@ class PrioritySemaphore:
     times `capacity` is in use.
     """
 
-    def __init__(self, capacity: int, *, exempt_count: int = 0) -> None:
+    def __init__(self, capacity: int, *, exempt_count: int = 0, is_bounded: bool = True) -> None:
+        """Without `is_bounded`, `acquire` never raises `OverloadedError`."""
         self.capacity = capacity
         self.wait_seconds = 0.0  # The sum over all admitted waiters
         self._exempt_count = exempt_count
         self._shares: Counter[str] = Counter()  # By requester
-        self._waiters: list[_Waiter] = []
+        self._is_bounded = is_bounded
+        self._queue = _WaiterQueue()
         self._turn = 0
         self._ordered_cost: float = _ORDERED_COST_FACTOR  # To admit before the next exception
         self._is_oldest_next = False  # Of the two exceptions
@@ -82,7 +158,7 @@ class PrioritySemaphore:
 
     @property
     def waiter_count(self) -> int:
-        return len(self._waiters)
+        return len(self._queue.by_size)
 
     @asynccontextmanager
     async def hold(
@@ -104,18 +180,19 @@ class PrioritySemaphore:
         duration of the hold, as a multiple of the shortest.
         """
         loop = asyncio.get_running_loop()
-        if not self._waiters and not released_weight and self._has_capacity(priority, weight):
+        if not self.waiter_count and not released_weight and self._has_capacity(priority, weight):
             self._shares[priority.requester] += weight
             return
         waiter, started_at = _Waiter(priority, weight, cost, loop.create_future()), loop.time()
         try:
             self._check_queue_size(priority)
-            self._waiters.append(waiter)
+            self._queue.add_waiter(waiter)
         finally:
             self.release(priority, released_weight)
         try:
             await waiter.admitted
         except asyncio.CancelledError:
+            self._queue.remove_waiter(waiter)
             self.release(priority, 0 if waiter.admitted.cancelled() else weight)
             raise
         self.wait_seconds += loop.time() - started_at
@@ -124,9 +201,10 @@ class PrioritySemaphore:
         self._shares[priority.requester] -= weight
         if not self._shares[priority.requester]:
             del self._shares[priority.requester]
-        self._waiters = [item for item in self._waiters if not item.admitted.cancelled()]
         while (waiter := self._choose_waiter()) is not None:
-            self._waiters.remove(waiter)
+            self._queue.remove_waiter(waiter)
+            if waiter.admitted.cancelled():
+                continue
             self._shares[waiter.priority.requester] += waiter.weight
             self._turn += 1
             if self._ordered_cost > 0:
@@ -137,7 +215,7 @@ class PrioritySemaphore:
             for name in (waiter.priority.member, waiter.priority.requester):
                 self._last_turns[name] = self._turn
             waiter.admitted.set_result(None)
-        if not self._waiters:
+        if not self.waiter_count:
             self._last_turns.clear()
 
     def set_capacity(self, capacity: int) -> None:
@@ -147,24 +225,24 @@ class PrioritySemaphore:
             self.release(Priority(), 0)
 
     def _choose_waiter(self) -> _Waiter | None:
-        candidates, get_rank = self._waiters, self._get_ranking()
-        while candidates:
-            waiter = min(candidates, key=lambda item: get_rank(item.priority))
-            requester = waiter.priority.requester
-            if self._has_capacity(waiter.priority, waiter.weight):
+        """Return the next waiter if it fits, or if it was cancelled."""
+        skipped_requesters: set[str] = set()
+        for waiter in self._iter_waiters():
+            if (requester := waiter.priority.requester) in skipped_requesters:
+                continue
+            if waiter.admitted.cancelled() or self._has_capacity(waiter.priority, waiter.weight):
                 return waiter
             if not self._exempt_count or self._shares[requester] < max(self._shares.values()):
                 return None  # Lighter waiters would otherwise starve this one
-            candidates = [item for item in candidates if item.priority.requester != requester]
+            skipped_requesters.add(requester)
         return None
 
-    def _get_ranking(self) -> Callable[[Priority], tuple[float, ...]]:
+    def _iter_waiters(self) -> Iterator[_Waiter]:
         if self._ordered_cost > 0:
-            return lambda item: (item.size, item.arrival_index)
+            return iter(self._queue.by_size)
         if self._is_oldest_next:
-            return lambda item: (item.arrival_index,)
-        turns = self._last_turns
-        return lambda item: (turns.get(item.member, 0), turns.get(item.requester, 0), item.size)
+            return iter(self._queue.by_age)
+        return self._queue.iter_by_turn(self._last_turns)
 
     def _has_capacity(self, priority: Priority, weight: int) -> bool:
         shares = self._shares
@@ -173,9 +251,11 @@ class PrioritySemaphore:
         return not used_weight or used_weight + weight <= self.capacity
 
     def _check_queue_size(self, priority: Priority) -> None:
-        if len(self._waiters) < _QUEUE_SIZE_PER_REQUESTER:
+        if not self._is_bounded or self.waiter_count < _QUEUE_SIZE_PER_REQUESTER:
             return
-        own = [item.priority for item in self._waiters if item.priority.member == priority.member]
-        requester_count = sum(item.requester == priority.requester for item in own)
-        if len(own) >= _QUEUE_SIZE_PER_MEMBER or requester_count >= _QUEUE_SIZE_PER_REQUESTER:
+        by_requester = self._queue.by_member.get(priority.member, {})
+        if (
+            sum(map(len, by_requester.values())) >= _QUEUE_SIZE_PER_MEMBER
+            or len(by_requester.get(priority.requester, ())) >= _QUEUE_SIZE_PER_REQUESTER
+        ):
             raise OverloadedError("the node is at capacity")

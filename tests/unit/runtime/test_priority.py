@@ -38,6 +38,27 @@ def test_run_that_outgrows_its_estimate_is_demoted_while_it_waits():
     assert list_admission_order(priorities, demote_second_run) == [0, 2, 1]
 
 
+def test_run_that_is_smaller_than_its_estimate_is_promoted_while_it_waits():
+    priorities = [Priority("a/x", size) for size in (1, 2, 3)]
+
+    def promote_third_run(index):
+        priorities[2].size = 0
+
+    assert list_admission_order(priorities, promote_third_run) == [0, 2, 1]
+
+
+def test_admission_compares_a_logarithmic_number_of_sizes():
+    comparisons = []
+
+    class Size(int):
+        def __lt__(self, other):
+            comparisons.append(other)
+            return super().__lt__(other)
+
+    list_admission_order([Priority("a/x", Size(index * 7 % 512)) for index in range(512)])
+    assert 512 < len(comparisons) < 512 * 40
+
+
 def test_oldest_run_is_admitted_within_eight_turns():
     priorities = [Priority("a/x", 1e9), *(Priority("a/x", 1) for _ in range(50))]
     assert list_admission_order(priorities).index(0) < 8
