@@ -48,7 +48,7 @@ from consentry.protocol.issuing import check_members
 from consentry.runtime.task_index import TaskIndex
 from consentry.runtime.tasks import wait_for_first
 from consentry.runtime.timings import Stopwatch
-from consentry.transport.hedging import hedge, wait_until_unreachable
+from consentry.transport.hedging import call_until_unreachable, hedge, wait_until_unreachable
 from consentry.transport.interface import Peer
 
 _DATA_DEPENDENT_REASONS = (RefusalReason.EXECUTION_FAILED, RefusalReason.POSTCONDITION_FAILED)
@@ -191,8 +191,9 @@ class Executions:
         resources, node = self._resources, history.get_placement()
         if node is not None and node != resources.environment.node:
             with suppress(UnavailableError):
-                call = resources.transport.call(node, AwaitJob(*key), EXECUTION_TIMEOUT_SECONDS)
-                silence = wait_until_unreachable(resources.transport, [node], _BUSY_SILENCE_SECONDS)
+                transport, request = resources.transport, AwaitJob(*key)
+                call = call_until_unreachable(transport, node, request, EXECUTION_TIMEOUT_SECONDS)
+                silence = wait_until_unreachable(transport, [node], _BUSY_SILENCE_SECONDS)
                 reply = await wait_for_first([call, silence])
                 if reply is not None and reply.result is not None:
                     return reply
@@ -211,7 +212,9 @@ class Executions:
                 except RELEASING_ERRORS as error:
                     return error  # `hedge` would repeat it, and its releases, for a silent holder.
             forwarded = replace(request, is_forwarded=True)
-            reply = await transport.call(node, forwarded, EXECUTION_TIMEOUT_SECONDS)
+            reply = await call_until_unreachable(
+                transport, node, forwarded, EXECUTION_TIMEOUT_SECONDS
+            )
             if reply.waiting_for:  # This node may reach them, and then recomputes
                 raise UnavailableError(f"{node} cannot reach {', '.join(reply.waiting_for)}")
             return reply

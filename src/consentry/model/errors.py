@@ -117,6 +117,13 @@ class UnavailableError(ConsentryError):
     code = "unavailable"
 
 
+class ConnectionLostError(UnavailableError):
+    """A connection was reset or timed out, as on a saturated link. The peer may be healthy.
+
+    It has the code of its base class, so a handler that raises it does not pass it to its caller.
+    """
+
+
 class OverloadedError(UnavailableError):
     """A queue is full. The operation did not take effect."""
 

@@ -19,6 +19,8 @@ _TIMEOUT_SECONDS = 0.55
 _HANDSHAKE_TIMEOUT_SECONDS = 1.0  # The peer may have to start its workers
 _LARGE_STREAM_TIMEOUT_SECONDS = 2.0  # Several retransmissions on a saturated link
 _TIMEOUT_SECONDS_MAX = 10.0
+# Added while the path delivers other streams, which may be filling the link. By `is_large`.
+_CONGESTION_SECONDS = {False: 1.0, True: 10.0}
 _GAP_SECONDS_MAX = 2.0  # A longer gap is a fault that has ended, which predicts nothing
 _AVOIDANCE_SECONDS_MIN = 2.0
 
@@ -28,17 +30,27 @@ def get_heartbeat_seconds(age_seconds: float) -> float:
     return HEARTBEAT_INTERVAL_SECONDS + get_confirmation_seconds(age_seconds) / 2
 
 
+class StreamStatus(asyncio.Event):
+    """Set while a stream is stalled."""
+
+    is_receiving = False  # It has a connection, and neither rows nor a heartbeat are overdue
+
+
 class PathHealth(Generic[PathT]):
     """Remembers each path on which a stream has stalled, until it delivers bytes again."""
 
     def __init__(self) -> None:
         self._stall_times: dict[PathT, float] = {}
+        self._progress_times: dict[PathT, float] = {}
         self._gaps = DecayingPeak()
         self._consecutive_stall_count = 0  # Of paths, since the last progress on any path
         self._silences = SilenceCounter(tolerated_count=2)
 
     def is_stalled(self, path: PathT) -> bool:
         return path in self._stall_times
+
+    def has_progress_since(self, path: PathT, time: float) -> bool:
+        return self._progress_times.get(path, time) > time
 
     @property
     def is_none_delivering(self) -> bool:
@@ -60,6 +72,7 @@ class PathHealth(Generic[PathT]):
 
     def record_progress(self, path: PathT, gap_seconds: float, now: float) -> None:
         self._stall_times.pop(path, None)
+        self._progress_times[path] = now
         self._consecutive_stall_count = 0
         if gap_seconds < _GAP_SECONDS_MAX:
             self._gaps.add_sample(gap_seconds, now)
@@ -81,7 +94,9 @@ class StallDetector(Generic[PathT]):
         self._paths = paths
         self._path = path
         self._timeout_seconds = _LARGE_STREAM_TIMEOUT_SECONDS if is_large else _TIMEOUT_SECONDS
+        self._congestion_seconds = _CONGESTION_SECONDS[is_large]
         self._stalled = stalled
+        self._status = stalled if isinstance(stalled, StreamStatus) else StreamStatus()
         self._loop = asyncio.get_running_loop()
         self._start_time = self._progress_time = self._loop.time()
         self._silence_seconds = 0.0  # At the last check
@@ -90,7 +105,12 @@ class StallDetector(Generic[PathT]):
         """Call this after a wait of which the peer is not the cause."""
         self._progress_time = self._loop.time()
 
+    def record_connection(self) -> None:
+        self._status.is_receiving = True
+        self.restart_timeout()
+
     def record_progress(self) -> None:
+        self._status.is_receiving = True
         now = self._loop.time()
         self._paths.record_progress(self._path, self._silence_seconds, now)
         self._progress_time, self._silence_seconds = now, 0.0
@@ -98,6 +118,7 @@ class StallDetector(Generic[PathT]):
 
     def record_silence(self, seconds: float) -> None:
         """Record the receiver's report, so that a hung receiver is not held against the peer."""
+        self._status.is_receiving = False
         self._progress_time = self._loop.time() - seconds
         self.check_timeout()
 
@@ -108,7 +129,10 @@ class StallDetector(Generic[PathT]):
         # The cost of a false alarm grows with the work that it repeats.
         seconds += get_confirmation_seconds(self._progress_time - self._start_time)
         self._silence_seconds = now - self._progress_time
-        is_late = self._silence_seconds > self._paths.scale_timeout(seconds, now)
-        if is_late and not self._stalled.is_set():
+        seconds = self._paths.scale_timeout(seconds, now)
+        # After a fault, the last bytes of the path's streams are reported at different times.
+        if self._paths.has_progress_since(self._path, now - seconds / 2):
+            seconds += self._congestion_seconds
+        if self._silence_seconds > seconds and not self._stalled.is_set():
             self._paths.record_stall(self._path, now)
             self._stalled.set()

@@ -11,7 +11,13 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Any, cast
 
-from consentry.model.errors import ConsentryError, ErrorInfo, NotFoundError, UnavailableError
+from consentry.model.errors import (
+    ConnectionLostError,
+    ConsentryError,
+    ErrorInfo,
+    NotFoundError,
+    UnavailableError,
+)
 from consentry.model.identity import NodeId, Roster
 from consentry.runtime.stalls import PROGRESS_INTERVAL_SECONDS, PathHealth, StallDetector
 from consentry.streams.sockets import (
@@ -161,7 +167,7 @@ class StreamClient:
         )
         with contextlib.closing(monitor):
             connection = monitor.connection = await self._acquire_connection(node, is_large)
-            detector.restart_timeout()
+            detector.record_connection()
             arguments = (connection.connection_id, request, input_count, self._spill_directory)
             with register_reset(partial(self._close, connection)):
                 data, error = await self._call_receiver(
@@ -211,8 +217,10 @@ class StreamClient:
         try:
             worker = await asyncio.shield(connection.receiver.started)
             return await worker.call(function, arguments, result_type)
-        except BaseException:
+        except BaseException as error:
             self._close(connection)
+            if type(error) is UnavailableError:  # The peer's refusal is a reply, and no error.
+                raise ConnectionLostError(str(error)) from None
             raise
         finally:
             connection.receiver.stream_count -= 1

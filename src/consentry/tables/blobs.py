@@ -41,6 +41,7 @@ from consentry.tables.replica import (
     LostBlobError,
     StoreBlob,
 )
+from consentry.transport.hedging import call_until_unreachable
 from consentry.transport.interface import Transport
 from consentry.wire.storage import DISK_RESERVE_BYTES, Blob
 
@@ -51,9 +52,9 @@ ORPHAN_AGE_SECONDS = 3600.0  # An uncommitted file may be in use for this long
 FETCH_DELAY_SECONDS = 5.0
 
 _FETCH_DELAY_SECONDS_MAX = 300.0
-_STORE_TIMEOUT_SECONDS = 20.0
+# A copy may wait for a download slot and for the link, so only a silent node fails it.
+_STORE_WATCH_DELAY_SECONDS = 17.0
 _SPACE_TIMEOUT_SECONDS = 1.0
-_TRANSFER_RATE_MIN_BYTES_PER_SECOND = 1 << 20
 _BATCH_SIZE = 500
 _MISSED_DELETION_INTERVAL_SECONDS = 20.0
 _RESTORE_BATCH_SIZE = 16
@@ -339,16 +340,15 @@ class ReplicatedBlobStore:
     async def _replicate(self, request: StoreBlob) -> None:
         """Return once a majority has a synced copy. The other nodes finish in the background."""
         blob = request.blob
-        timeout_seconds = (
-            _STORE_TIMEOUT_SECONDS + blob.byte_count / _TRANSFER_RATE_MIN_BYTES_PER_SECOND
-        )
         nodes = self._environment.roster.get_member(self._environment.member).node_ids
 
         async def store_copy(node: NodeId) -> None:
             if node == self._environment.node:
                 await self.replica.verify(blob)
             else:
-                await self._transport.call(node, request, timeout_seconds)
+                await call_until_unreachable(
+                    self._transport, node, request, _STORE_WATCH_DELAY_SECONDS
+                )
 
         pending = {self._tasks.start(store_copy(node)) for node in nodes}
         majority = len(nodes) // 2 + 1

@@ -16,7 +16,7 @@ from consentry.runtime.environment import Environment
 from consentry.runtime.task_index import TaskIndex
 from consentry.runtime.tasks import TaskSet, gather_or_cancel
 from consentry.tables.blob_files import BlobDirectory, VerifiedCopy, append_bytes
-from consentry.transport.hedging import hedge
+from consentry.transport.hedging import call_until_unreachable, hedge
 from consentry.transport.interface import Lane, Peer, Request, Transport
 from consentry.wire.storage import DISK_RESERVE_BYTES, Blob
 
@@ -296,7 +296,9 @@ class BlobReplica:
                 await self._check_reserve(blob, remaining_bytes, is_new_result)
                 while offsets and len(replies) < _CHUNKS_IN_FLIGHT_MAX:
                     request = ReadBlobChunk(blob, offsets.popleft())
-                    reply = self._transport.call(node, request, _CHUNK_TIMEOUT_SECONDS)
+                    reply = call_until_unreachable(
+                        self._transport, node, request, _CHUNK_TIMEOUT_SECONDS
+                    )
                     replies.append(asyncio.ensure_future(reply))
                 await self.run_io(append_bytes, temporary_path, await replies.popleft())
             await self._install(blob, self.files.install, temporary_path)

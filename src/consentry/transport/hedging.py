@@ -4,9 +4,9 @@ import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
-from typing import Generic, TypeVar
+from typing import Generic, NoReturn, TypeVar
 
-from consentry.model.errors import NotFoundError, UnavailableError
+from consentry.model.errors import ConnectionLostError, NotFoundError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.runtime.overload import (
     LASTING_SILENCE_SECONDS,
@@ -23,6 +23,9 @@ WATCH_DELAY_SECONDS = 0.01
 _FIRST_RETRY_SECONDS = 0.05
 _RETRY_SECONDS_MAX = 1.0
 _UNREACHABLE_POLL_SECONDS = 0.1
+_RECONNECT_SILENCE_SECONDS = 2.5  # Enough for a new connection whose first packet is lost
+_LOST_CONNECTION_COUNT_MAX = 20  # Ends a call that itself causes the resets
+_QUEUED_CALL_TIMEOUT_SECONDS = 6 * 3600.0
 
 NodeWatch = Callable[[NodeId], Awaitable[object]]
 
@@ -35,7 +38,9 @@ class _Hedge(Generic[ResultT]):
         operation: Callable[[NodeId], Awaitable[ResultT]],
         wait_until_stalled: NodeWatch | None,
         silence_seconds_min: float,
+        is_receiving: Callable[[NodeId], bool] | None,
     ) -> None:
+        self._is_receiving = is_receiving
         self._silence_seconds_min = silence_seconds_min
         self._transport = transport
         self._wait_until_stalled = wait_until_stalled
@@ -80,11 +85,7 @@ class _Hedge(Generic[ResultT]):
         self._watch = self._loop.create_task(self._watch_node(node))
 
     async def _watch_node(self, node: NodeId) -> None:
-        suspicion = confirm_silence(
-            partial(self._transport.wait_until_suspected, node),
-            partial(self._transport.is_suspected, node),
-            self._claim_silence_seconds,
-        )
+        suspicion = self._confirm_suspicion(node)
         if self._wait_until_stalled is None:
             await suspicion
         else:
@@ -92,6 +93,17 @@ class _Hedge(Generic[ResultT]):
         self._watch = self._watched_node = None
         self._silence_seconds_min = 0.0  # Several nodes may share the fault.
         self.start_next_node()
+
+    async def _confirm_suspicion(self, node: NodeId) -> None:
+        transport = self._transport
+        while True:
+            await wait_for_lasting_suspicion(transport, node, self._claim_silence_seconds)
+            if self._is_receiving is None or not self._is_receiving(node):
+                return
+            while self._is_receiving(node) and transport.is_silent(node):
+                await asyncio.sleep(_UNREACHABLE_POLL_SECONDS)
+            if transport.is_suspected(node):
+                return
 
     def _claim_silence_seconds(self) -> float:
         """Return how long a suspicion must last. Acting on it at once costs a token."""
@@ -136,11 +148,13 @@ async def hedge(
     operation: Callable[[NodeId], Awaitable[ResultT]],
     wait_until_stalled: NodeWatch | None = None,
     silence_seconds_min: float = 0.0,
+    is_receiving: Callable[[NodeId], bool] | None = None,
 ) -> ResultT:
     """Run `operation` on `nodes[0]`, and on each next node once the previous fails or is silent.
 
     A node also counts as silent while it reports that it is impaired, and once `wait_until_stalled`
-    returns for it. The first silence must last for `silence_seconds_min`.
+    returns for it. The first silence must last for `silence_seconds_min`. Unanswered pings do not
+    count while `is_receiving` reports that the operation gets bytes on another connection.
 
     An operation on a silent node keeps running. The first result, or the first error other than
     `UnavailableError`, cancels the other operations without waiting for them. While only silent
@@ -150,7 +164,9 @@ async def hedge(
     if not nodes:
         raise UnavailableError("there is no node to call")
     transport.hedge_budget.record_operation()
-    state = _Hedge(transport, nodes, operation, wait_until_stalled, silence_seconds_min)
+    state = _Hedge(
+        transport, nodes, operation, wait_until_stalled, silence_seconds_min, is_receiving
+    )
     try:
         state.start_next_node()
         return await state.result
@@ -169,6 +185,59 @@ async def wait_until_unreachable(
         confirmation_seconds = get_confirmation_seconds(loop.time() - started_at)
         if transport.are_unreachable(nodes, max(confirmation_seconds, extra_seconds)):
             return
+
+
+async def wait_for_lasting_suspicion(
+    transport: Transport, node: NodeId, get_seconds_min: Callable[[], float]
+) -> None:
+    """Return once `node` has been silent or impaired for `get_seconds_min()` without a break."""
+    await confirm_silence(
+        partial(transport.wait_until_suspected, node),
+        partial(transport.is_suspected, node),
+        get_seconds_min,
+    )
+
+
+async def call_until_unreachable(
+    transport: Transport,
+    node: NodeId,
+    request: Request[ResultT],
+    watch_delay_seconds: float,
+    silence_seconds: float = _RECONNECT_SILENCE_SECONDS,
+) -> ResultT:
+    """Send the idempotent `request` to `node`, and wait for as long as that answers pings.
+
+    Use it where a failure repeats expensive work. A lost connection repeats the request. After
+    that, or after `watch_delay_seconds`, a silence or impairment of `silence_seconds` raises
+    `UnavailableError`. So does a refused connection, at once. The handler's errors are raised.
+    """
+
+    def send_request() -> asyncio.Future[ResultT]:
+        return asyncio.ensure_future(transport.call(node, request, _QUEUED_CALL_TIMEOUT_SECONDS))
+
+    async def repeat_request(call: asyncio.Future[ResultT]) -> ResultT:
+        for count in range(_LOST_CONNECTION_COUNT_MAX):
+            try:
+                return await call
+            except ConnectionLostError:
+                await asyncio.sleep(min(count * _FIRST_RETRY_SECONDS, _RETRY_SECONDS_MAX))
+                call = send_request()
+        return await call
+
+    async def raise_when_silent() -> NoReturn:
+        await wait_for_lasting_suspicion(transport, node, lambda: silence_seconds)
+        raise UnavailableError(
+            f"{node} was silent or impaired for {silence_seconds} s of a {request.tag} call"
+        )
+
+    call = send_request()
+    try:
+        await asyncio.wait([call], timeout=watch_delay_seconds)
+        if call.done() and not isinstance(call.exception(), ConnectionLostError):
+            return call.result()
+        return await wait_for_first([repeat_request(call), raise_when_silent()])
+    finally:
+        call.cancel()
 
 
 async def call_member(

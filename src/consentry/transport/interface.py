@@ -105,6 +105,9 @@ class Transport(Protocol):
     def is_suspected(self, node: NodeId) -> bool:
         """Whether `node` was last silent or impaired. If so, this probes it in the background."""
 
+    def is_silent(self, node: NodeId) -> bool:
+        """Like `is_suspected`, but False if `node` answers that it is impaired."""
+
     def get_load(self, node: NodeId) -> int:
         """Return the last reported load of a node of this member, and ping it for a new one."""
 

@@ -140,6 +140,9 @@ class TlsTransport:
         link.detector.probe_for_recovery()
         return True
 
+    def is_silent(self, node: NodeId) -> bool:
+        return self.is_suspected(node) and not self._links[node].detector.is_impaired
+
     async def wait_until_suspected(self, node: NodeId) -> None:
         await self.wait_until_silent(node, includes_impairment=True)
 

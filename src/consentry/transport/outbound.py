@@ -11,6 +11,7 @@ from typing import Any
 
 from consentry.model.encoding import decode
 from consentry.model.errors import (
+    ConnectionLostError,
     ConsentryError,
     ErrorInfo,
     InvalidRequestError,
@@ -172,7 +173,9 @@ class OutboundConnection(Connection):
     def _handle_close(self, reason: str) -> None:
         self._connect_task.cancel()
         self._link.handshakes.remove_connection(self)
-        self.calls.fail_all(reason)
+        # A refused connection or handshake shows that the peer is down. A timeout does not.
+        is_lost = self._has_hello or "timed out" in reason
+        self.calls.fail_all(reason, ConnectionLostError if is_lost else UnavailableError)
         if self._carries_pings:
             self._detector.record_failure()
 

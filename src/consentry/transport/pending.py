@@ -43,9 +43,9 @@ class PendingCalls:
         if call is not None:
             complete_future(call[0], outcome)
 
-    def fail_all(self, reason: str) -> None:
+    def fail_all(self, reason: str, error_type: type[UnavailableError] = UnavailableError) -> None:
         for call_id in list(self._calls):
-            self.finish(call_id, UnavailableError(f"connection to {self._node} failed: {reason}"))
+            self.finish(call_id, error_type(f"connection to {self._node} failed: {reason}"))
         self._set_timer(math.inf)
 
     def _set_timer(self, deadline: float) -> None:

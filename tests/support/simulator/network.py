@@ -6,7 +6,7 @@ import itertools
 from dataclasses import dataclass
 from functools import partial
 
-from consentry.model.errors import ConsentryError, UnavailableError
+from consentry.model.errors import ConnectionLostError, ConsentryError, UnavailableError
 from consentry.runtime.overload import HedgeBudget
 from consentry.transport.dispatch import Dispatcher, decode_response, encode_message
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Lane, Peer
@@ -104,6 +104,11 @@ class Network:
             if transport in key:
                 self._reset(key, transport, is_power_loss)
 
+    def reset_connection(self, key):
+        """Time out one connection at its caller, as lost packets on a full link do."""
+        if key in self._connections:
+            self._reset(key, key[0])
+
     def send_message(self, connection, request, is_reply, receive, on_departure=None):
         """Schedule `receive` in the destination process. Returns nothing: delivery may fail."""
         sender, receiver = connection.caller, connection.callee
@@ -149,7 +154,8 @@ class Network:
 
     def _fail_calls(self, connection, delay):
         for future in connection.calls:
-            connection.caller.process.call_later(delay, _fail, future, "the connection was reset")
+            arguments = future, "the connection was reset", ConnectionLostError
+            connection.caller.process.call_later(delay, _fail, *arguments)
 
     def _wake_silence_waiters(self):
         self._silence_waiters = [item for item in self._silence_waiters if not item[2].done()]
@@ -228,6 +234,8 @@ class SimulatedTransport:
     def is_suspected(self, node):
         return self._network.is_silent(self.node, node)
 
+    is_silent = is_suspected
+
     def get_load(self, node):
         """Like a ping, each call updates only the result of the next one."""
         if node == self.node:
@@ -300,6 +308,6 @@ def _resolve(future):
         future.set_result(None)
 
 
-def _fail(future, message):
+def _fail(future, message, error_type=UnavailableError):
     if not future.done():
-        future.set_exception(UnavailableError(message))
+        future.set_exception(error_type(message))

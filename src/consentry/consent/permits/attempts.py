@@ -3,7 +3,7 @@
 import asyncio
 from collections import Counter
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, NoReturn, TypeVar
@@ -34,6 +34,7 @@ from consentry.consent.messages import (
 from consentry.consent.resources.peers import PeerResources
 from consentry.model.errors import (
     ConsentryError,
+    OverloadedError,
     PermissionDeniedError,
     RefusalReason,
     RefusedError,
@@ -44,8 +45,13 @@ from consentry.protocol.issuing import check_members
 from consentry.protocol.leases import LEASE_WAIT_SECONDS
 from consentry.runtime.overload import get_confirmation_seconds
 from consentry.runtime.tasks import gather_or_cancel, wait_for_first
-from consentry.transport.hedging import call_from_node, hedge, rank_from_node
-from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Peer, Request, ResponseT
+from consentry.transport.hedging import (
+    call_from_node,
+    call_until_unreachable,
+    hedge,
+    rank_from_node,
+)
+from consentry.transport.interface import Peer, Request, ResponseT
 from consentry.wire.consent import Attempt, Permit, Snapshots, get_permitted_snapshots
 from consentry.wire.records import PermitSet
 from consentry.wire.signing import Signed, decode_document
@@ -55,6 +61,7 @@ _PROPOSAL_TIMEOUT_SECONDS = 10.0
 _WATCH_INTERVAL_SECONDS = 0.1
 _RETURN_DELAY_SECONDS = 0.1  # A revocation may have to wait for a node that fails meanwhile.
 _HEARTBEAT_INTERVAL_SECONDS = 5.0
+_HEARTBEAT_WATCH_DELAY_SECONDS = 5.0
 # A delivery's permits return through its escrow. Each issuer's sweep would fence it again.
 _DELIVERY_RETURN_SECONDS = 4.0
 _LEASE_TIMEOUT_SECONDS = 0.9  # Then the issuer learns what it waits for, and asks again
@@ -296,10 +303,23 @@ class Attempts:
                 if held.approvers.get(approver.member) == approver
             ]
             request = ReportAttempts(tuple(attempt_ids[:ATTEMPT_COUNT_MAX]))
-            heartbeat = self._call_approver(approver, request, DEFAULT_TIMEOUT_SECONDS)
-            task = self._resources.tasks.start(heartbeat)
+            task = self._resources.tasks.start(self._send_heartbeat(approver, request))
             self._heartbeats[approver] = now, task
         return task
+
+    async def _send_heartbeat(self, approver: NodeId, request: ReportAttempts) -> None:
+        transport = self._resources.transport
+
+        async def call_node(node: NodeId) -> None:
+            with suppress(OverloadedError):  # The member is reachable, so it can revoke.
+                await call_until_unreachable(
+                    transport, node, request, _HEARTBEAT_WATCH_DELAY_SECONDS
+                )
+
+        try:
+            await hedge(transport, rank_from_node(transport, approver), call_node)
+        except UnavailableError as error:
+            raise MemberUnavailableError(str(error), approver.member) from None
 
     async def _call_approver(
         self, approver: NodeId, request: Request[ResponseT], timeout_seconds: float

@@ -5,7 +5,6 @@ import zlib
 from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
-from typing import NoReturn
 
 from consentry.consent.contracts import Contracts
 from consentry.consent.messages import ATTEMPT_COUNT_MAX, ProbeHolder, ReportAttempts, StopAttempts
@@ -17,16 +16,15 @@ from consentry.consent.permits.open_permits import (
     decode_permit,
 )
 from consentry.consent.resources.peers import PeerResources
-from consentry.model.errors import ConsentryError, UnavailableError
+from consentry.model.errors import ConsentryError
 from consentry.model.identity import NodeId
 from consentry.protocol.closing import Evidence
-from consentry.runtime.tasks import wait_for_first
-from consentry.transport.hedging import call_from_node
+from consentry.transport.hedging import call_from_node, call_until_unreachable
 from consentry.transport.interface import Peer
 
 SWEEP_INTERVAL_SECONDS = 5.0
 _HEARTBEAT_AGE_SECONDS_MAX = 2 * SWEEP_INTERVAL_SECONDS  # A holder skips at most one
-_SILENCE_SECONDS_MIN = 3.0
+_WATCH_DELAY_SECONDS = 0.5
 # A slow answer is no reason to fence a live attempt, or to repeat a call. Silence is.
 _CALL_TIMEOUT_SECONDS = 30.0
 
@@ -135,15 +133,8 @@ class IssuedPermits:
         is_recent = asyncio.get_running_loop().time() - received_at < _HEARTBEAT_AGE_SECONDS_MAX
         if is_recent and set(live_ids).issuperset(request.attempt_ids):
             return request.attempt_ids
-
-        async def raise_when_silent() -> NoReturn:
-            await asyncio.sleep(_SILENCE_SECONDS_MIN)
-            await transport.wait_until_silent(request.holder)
-            raise UnavailableError(f"{request.holder} is silent")
-
         probe = StopAttempts(request.attempt_ids, is_probe=True)
-        call = transport.call(request.holder, probe, _CALL_TIMEOUT_SECONDS)
-        return await wait_for_first([call, raise_when_silent()])
+        return await call_until_unreachable(transport, request.holder, probe, _WATCH_DELAY_SECONDS)
 
     async def _close_permits(
         self, permits: Sequence[OpenPermit], evidence: Sequence[Evidence] = ()

@@ -8,6 +8,7 @@ from consentry.consent.resources.data import EngineResources
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
 from consentry.runtime.overload import LASTING_SILENCE_SECONDS
+from consentry.runtime.stalls import StreamStatus
 from consentry.runtime.tasks import gather_or_cancel, wait_for_first
 from consentry.transport.hedging import hedge, wait_until_unreachable
 
@@ -19,6 +20,10 @@ _TOTAL_STALL_SECONDS_MAX = 5.0
 _EARLY_STALL_SECONDS = 3.5
 _SPOOL_SILENCE_SECONDS = 1.5
 _LAG_SECONDS, _LAG_SHARE = 1.0, 0.1
+
+
+class StreamStalledError(UnavailableError):
+    """Neither rows nor heartbeats arrive."""
 
 
 async def pull_part_ranges(pulls: Sequence[Callable[[asyncio.Event], Awaitable[object]]]) -> None:
@@ -61,13 +66,14 @@ async def pull_from_replicas(
     hedge budget.
     """
     transport, member = resources.transport, nodes[0].member
-    stalls = {node: asyncio.Event() for node in nodes}
+    stalls = {node: StreamStatus() for node in nodes}
     has_stalled, has_majority_stalled = asyncio.Event(), asyncio.Event()
     running_nodes, loop = set[NodeId](), asyncio.get_running_loop()
     early_deadline = loop.time() + _EARLY_STALL_SECONDS
 
     async def pull_from_node(node: NodeId) -> ResultT:
         stalls[node].clear()
+        stalls[node].is_receiving = False
         running_nodes.add(node)
         try:
             return await pull(node, stalls[node])
@@ -99,11 +105,18 @@ async def pull_from_replicas(
             await has_stalled.wait()
             silence = wait_until_unreachable(transport, nodes)
             await wait_for_first([wait_for_total_stall(), has_majority_stalled.wait(), silence])
-        raise UnavailableError(f"no node of {member} delivers the stream")
+        raise StreamStalledError(f"no node of {member} delivers the stream")
 
     ranked = nodes if is_spooled else _rank_nodes(resources, nodes, offset)
     silence_seconds = _SPOOL_SILENCE_SECONDS if is_spooled else LASTING_SILENCE_SECONDS
-    pulling = hedge(transport, ranked, pull_from_node, wait_until_stalled, silence_seconds)
+    pulling = hedge(
+        transport,
+        ranked,
+        pull_from_node,
+        wait_until_stalled,
+        silence_seconds,
+        lambda node: stalls[node].is_receiving,  # A full link delays pongs more than heartbeats.
+    )
     return await wait_for_first([pulling, watch_member()])
 
 

@@ -2,8 +2,11 @@
 
 import asyncio
 import logging
+import math
 from collections import defaultdict
 from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -27,17 +30,19 @@ from consentry.escrow.stages.scheduler import Scheduler
 from consentry.escrow.stages.session import Session
 from consentry.escrow.stages.sessions import Sessions
 from consentry.escrow.stages.shuffle_blocks import LostInputError
-from consentry.model.errors import UnavailableError
+from consentry.model.errors import OverloadedError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.protocol.merging import verify_inputs
-from consentry.runtime.tasks import gather_or_cancel, wait_for_first
+from consentry.runtime.tasks import gather_or_cancel, retry_while_overloaded, wait_for_first
 from consentry.runtime.timings import enter_phase
+from consentry.transport.hedging import call_until_unreachable
 from consentry.wire.saved_steps import StepPiece
 from consentry.workers.interface import StagedInput
 
-_JOIN_TIMEOUT_SECONDS = 1.5  # The run goes ahead without a slower node
+# The run goes ahead without a node that is silent for the sum of these.
+_JOIN_WATCH_DELAY_SECONDS, _JOIN_SILENCE_SECONDS = 0.25, 1.2
 _RENEWAL_INTERVAL_SECONDS = 0.5
-_RENEWAL_TIMEOUT_SECONDS = 4.0  # A large run saturates the node's link
+_RENEWAL_WATCH_DELAY_SECONDS = 1.5
 _IMPAIRED_RENEWAL_COUNT_MAX = 4
 
 _logger = logging.getLogger(__name__)
@@ -65,8 +70,15 @@ async def run_tasks(
         if node != local_session.location.node and resources.engine.is_path_stalled(node):
             return None
         try:
-            return await resources.transport.call(node, JoinRun(run, layout), _JOIN_TIMEOUT_SECONDS)
-        except UnavailableError:
+            return await call_until_unreachable(
+                resources.transport,
+                node,
+                JoinRun(run, layout),
+                _JOIN_WATCH_DELAY_SECONDS,
+                _JOIN_SILENCE_SECONDS,
+            )
+        except UnavailableError as error:
+            _logger.warning("omitting %s: %s", node, error, extra={"run_id": layout.run_id})
             return None
 
     async with sessions.open_session(execution, layout, staged_inputs) as local_session:
@@ -158,7 +170,10 @@ class _Coordinator:
         impaired_count = 0
         while impaired_count < _IMPAIRED_RENEWAL_COUNT_MAX:
             await asyncio.sleep(_RENEWAL_INTERVAL_SECONDS)
-            await transport.call(location.node, request, _RENEWAL_TIMEOUT_SECONDS)
+            with suppress(OverloadedError):
+                await call_until_unreachable(
+                    transport, location.node, request, _RENEWAL_WATCH_DELAY_SECONDS
+                )
             impaired_count = impaired_count + 1 if transport.is_suspected(location.node) else 0
         raise UnavailableError(f"{location.node} reports that it is impaired")
 
@@ -178,14 +193,23 @@ class _Coordinator:
         enter_phase("transfer" if is_loading else "compute")
 
     async def _run_task(self, location: Location, task: Task) -> TaskOutput:
+        """A full queue delays the task. Moving it would discard the outputs of a healthy node."""
+        request_task = partial(self._request_task, location, task)
+        return await retry_while_overloaded(
+            self._resources.environment.random, request_task, math.inf
+        )
+
+    async def _request_task(self, location: Location, task: Task) -> TaskOutput:
         if location == self._local_session.location:
             return await self._local_session.run_task(task)
-        request = RunTask(location.session_id, task)
-        reply = await self._resources.transport.call(
-            location.node, request, EXECUTION_TIMEOUT_SECONDS
+        transport, request = self._resources.transport, RunTask(location.session_id, task)
+        reply = await call_until_unreachable(
+            transport, location.node, request, EXECUTION_TIMEOUT_SECONDS
         )
-        if reply.output is None:
-            raise LostInputError(f"{location.node} cannot fetch an input", reply.lost_location)
+        if reply.output is None:  # That node has logged the cause.
+            source = reply.lost_location and reply.lost_location.node
+            message = f"{location.node} cannot fetch an input from {source}"
+            raise LostInputError(message, reply.lost_location)
         if task.name in self._final_names:  # From here on, the loss of its node costs nothing
             return await self._local_session.store.copy_output(reply.output)
         return reply.output

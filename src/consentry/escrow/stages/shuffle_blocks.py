@@ -1,13 +1,14 @@
 """Holds the outputs of one node's tasks, and moves their blocks between the escrow's nodes."""
 
 import asyncio
+import logging
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
 from consentry.consent.resources.data import EngineResources
-from consentry.escrow.fetch.stream_hedging import pull_from_replicas
+from consentry.escrow.fetch.stream_hedging import StreamStalledError, pull_from_replicas
 from consentry.escrow.stages.messages import (
     FetchShuffleBlocks,
     Location,
@@ -16,10 +17,15 @@ from consentry.escrow.stages.messages import (
     TaskOutput,
 )
 from consentry.model.encoding import encode
-from consentry.model.errors import DiskWriteError, UnavailableError
+from consentry.model.errors import (
+    ConnectionLostError,
+    DiskWriteError,
+    OverloadedError,
+    UnavailableError,
+)
 from consentry.model.identity import NodeId
 from consentry.runtime.priority import Priority
-from consentry.runtime.tasks import TaskSet, gather_or_cancel
+from consentry.runtime.tasks import Backoff, TaskSet, gather_or_cancel
 from consentry.workers.interface import OutgoingStream, SpooledInput, StagedStream, Workspace
 
 ShuffleBlockParts = Mapping[
@@ -29,6 +35,10 @@ _Groups = tuple[tuple[ShuffleBlockId, ...], ...]
 
 # With the 2 s until a stream counts as stalled, the time after which a silent worker is removed
 _STALL_TIMEOUT_SECONDS = 2.0
+# A source that accepts data connections and then loses each one is removed after this many.
+_LOST_STREAM_COUNT_MAX = 12
+
+_logger = logging.getLogger(__name__)
 
 
 class LostInputError(UnavailableError):
@@ -127,19 +137,33 @@ class ShuffleBlockStore:
         async def pull_from_node(node: NodeId, stalled: asyncio.Event) -> StagedStream:
             return await self._workspace.pull(node, payload, len(groups), True, stalled)
 
-        try:
-            return (
-                await pull_from_replicas(
+        backoff, lost_count = Backoff(self._resources.environment.random), 0
+        while True:
+            try:
+                stream = await pull_from_replicas(
                     self._resources,
                     [location.node],
                     pull_from_node,
                     stall_timeout_seconds=_STALL_TIMEOUT_SECONDS,
                 )
-            ).parts
-        except DiskWriteError:
-            raise
-        except UnavailableError as error:
-            raise LostInputError(f"cannot fetch from {location.node}: {error}", location) from None
+                return stream.parts
+            except DiskWriteError:
+                raise
+            except OverloadedError:
+                pass
+            except UnavailableError as error:
+                lost_count += 1
+                if lost_count >= _LOST_STREAM_COUNT_MAX or not self._may_retry(location, error):
+                    message = f"cannot fetch from {location.node}: {error}"
+                    _logger.warning("%s", message)
+                    raise LostInputError(message, location) from None
+            await backoff.sleep()
+
+    def _may_retry(self, location: Location, error: UnavailableError) -> bool:
+        """Return whether `error` concerns one connection, and not the source or its data path."""
+        return isinstance(
+            error, ConnectionLostError | StreamStalledError
+        ) and not self._resources.engine.is_path_stalled(location.node)
 
 
 def _list_block_ids(output: TaskOutput) -> list[ShuffleBlockId]:

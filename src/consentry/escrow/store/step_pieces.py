@@ -17,7 +17,7 @@ from consentry.model.identity import NodeId
 from consentry.protocol.merging import check_exchange
 from consentry.runtime.priority import Priority
 from consentry.runtime.tasks import gather_or_cancel, wait_for_first
-from consentry.transport.hedging import wait_until_unreachable
+from consentry.transport.hedging import call_until_unreachable, wait_until_unreachable
 from consentry.transport.interface import Peer, Request
 from consentry.wire.saved_steps import Extent, StepPiece, StepUnavailableError
 from consentry.workers.interface import (
@@ -96,12 +96,15 @@ class StepPieces:
             self._saving_counts -= counts
 
     async def select_unprotected(self, piece_ids: Iterable[str]) -> list[str]:
-        """A node that does not answer protects nothing. If it records a step, that step is lost."""
+        """A silent node protects nothing. If it records a step, that step is lost."""
         transport, prefixes = self._resources.transport, set[str]()
 
         async def ask_node(node: NodeId) -> None:
             with suppress(UnavailableError):
-                prefixes.update(await transport.call(node, ListSavingRuns(), _PEER_TIMEOUT_SECONDS))
+                call = call_until_unreachable(
+                    transport, node, ListSavingRuns(), _PEER_TIMEOUT_SECONDS
+                )
+                prefixes.update(await call)
 
         await gather_or_cancel(map(ask_node, transport.rank_nodes(self._resources.member)))
         return [piece_id for piece_id in piece_ids if piece_id[:_PREFIX_LENGTH] not in prefixes]

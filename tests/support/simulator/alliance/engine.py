@@ -269,6 +269,7 @@ class FakeEngine:
         self._machine = machine
         self.handler = None
         self.streams = {}  # Outgoing
+        self.stalled_nodes = set()  # Never iterated
         self.steps = machine.step_store
         self._unbound_workspace = None
 
@@ -352,7 +353,9 @@ class FakeEngine:
         """Simulated streams need no connection."""
 
     def is_path_stalled(self, node):
-        return False
+        if self._machine.world.network.is_data_reachable(node, self._machine.node):
+            self.stalled_nodes.discard(node)
+        return node in self.stalled_nodes
 
     def prestart_fork_server(self):
         return False

@@ -7,7 +7,12 @@ from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from consentry.consent.messages import REQUEST_NONCE, EncryptedRequest, FrameRequest, ReleaseRequest
 from consentry.model.encoding import decode, encode
-from consentry.model.errors import ConflictError, ConsentryError, UnavailableError
+from consentry.model.errors import (
+    ConflictError,
+    ConnectionLostError,
+    ConsentryError,
+    UnavailableError,
+)
 from consentry.wire.records import PermitSet
 from tests.support.simulator.alliance.data import Rows, Slice, select_bucket
 from tests.support.simulator.alliance.planner import LOCAL_MATCH
@@ -62,6 +67,7 @@ class Stream:
         self._receiver_process, self._sender_process = receiver.process, sender.process
         self._is_reset = False
         self._stalled = stalled or asyncio.Event()
+        self._stalled_nodes = receiver.engine.stalled_nodes
         if self.is_disclosure:
             world.report_event("disclosure", receiver, sender)
         self._transmit(receiver, sender, self._accept, sender.engine)
@@ -84,7 +90,8 @@ class Stream:
         """Reset the connection at either end. The other end learns of it later."""
         self._is_reset = True
         delay = self.world.network.draw_latency()
-        self._receiver_process.call_later(delay, self._finish, UnavailableError("stream reset"))
+        error_type = ConnectionLostError if self._sender_process.is_alive else UnavailableError
+        self._receiver_process.call_later(delay, self._finish, error_type("stream reset"))
 
     async def abort(self):
         await self.world.sleep_in_worker()
@@ -151,6 +158,7 @@ class Stream:
         def depart():
             if not self._is_reset and not network.is_data_reachable(source.node, destination.node):
                 if waited_seconds:
+                    self._stalled_nodes.add(self.sender.node)
                     self._receiver_process.call_later(0.0, self._stalled.set)
                 if waited_seconds < BROKEN_CONNECTION_SECONDS:
                     arguments = callback, argument, waited_seconds + _RETRANSMISSION_SECONDS
