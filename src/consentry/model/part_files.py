@@ -44,9 +44,9 @@ def compute_block_checksum(block: bytes | memoryview) -> bytes:
 
 
 def get_index_path(part_path: str, column_name: str, column_type: str) -> str:
-    return f"{part_path}{INDEX_DIRECTORY_SUFFIX}/{_format_index_name(column_name, column_type)}"
+    return f"{part_path}{INDEX_DIRECTORY_SUFFIX}/{format_index_name(column_name, column_type)}"
 
 
 @lru_cache(maxsize=1024)
-def _format_index_name(column_name: str, column_type: str) -> str:
+def format_index_name(column_name: str, column_type: str) -> str:
     return blake3(repr((column_name, column_type)).encode()).hexdigest(16)

@@ -5,21 +5,15 @@ import os
 import re
 import secrets
 import shutil
-from collections.abc import Sequence
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
 from blake3 import blake3
 
-from consentry.ir.columns import Column
 from consentry.model.errors import InvalidRequestError
-from consentry.model.part_files import (
-    BLOCK_BYTES,
-    INDEX_DIRECTORY_SUFFIX,
-    compute_block_checksum,
-    get_index_path,
-)
+from consentry.model.part_files import BLOCK_BYTES, INDEX_DIRECTORY_SUFFIX, compute_block_checksum
 from consentry.wire.storage import Blob
 
 _BLOB_ID_PATTERN = re.compile(r"[0-9a-f]{32}")
@@ -168,25 +162,30 @@ class BlobDirectory:
             with suppress(FileNotFoundError):
                 shutil.rmtree(directory)
 
-    def remove_unused_indexes(self, cutoff_time: float) -> None:
-        """Remove orphaned indexes, and those that no lookup has requested since `cutoff_time`."""
+    def remove_unused_indexes(self, cutoff_time: float) -> set[str]:
+        """Remove orphaned indexes, and those that no lookup has requested since `cutoff_time`.
+
+        Returns the ids of the remaining blobs that have lost an index.
+        """
+        blob_ids = set()
         for directory in self.path.glob(f"*{INDEX_DIRECTORY_SUFFIX}"):
             self.remove_orphaned_indexes(directory.stem)
             with suppress(FileNotFoundError):
                 for path in directory.iterdir():
                     if path.stat().st_mtime < cutoff_time:
                         path.unlink()
+                        blob_ids.add(directory.stem)
+        return blob_ids
 
-    def list_index_sizes(
-        self, blob_ids: Sequence[str], columns: Sequence[Column]
-    ) -> dict[Column, list[int]]:
-        """Return the size of each index file. Omit the columns that have none."""
-        sizes: dict[Column, list[int]] = {}
-        for part_path in (f"{self.path}/{blob_id}" for blob_id in blob_ids):
-            for column in columns if os.path.exists(part_path + INDEX_DIRECTORY_SUFFIX) else ():
-                with suppress(FileNotFoundError):
-                    size = os.path.getsize(get_index_path(part_path, column.name, column.type))
-                    sizes.setdefault(column, []).append(size)
+    def list_index_sizes(self, blob_ids: Iterable[str]) -> dict[str, dict[str, int]]:
+        """Return the size of each index file, by blob id and file name."""
+        sizes: dict[str, dict[str, int]] = {blob_id: {} for blob_id in blob_ids}
+        for blob_id, file_sizes in sizes.items():
+            directory = f"{self.path}/{blob_id}{INDEX_DIRECTORY_SUFFIX}"
+            with suppress(FileNotFoundError):
+                for name in os.listdir(directory):
+                    with suppress(FileNotFoundError):
+                        file_sizes[name] = os.path.getsize(f"{directory}/{name}")
         return sizes
 
     def _sync_entries(self) -> None:

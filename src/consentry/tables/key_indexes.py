@@ -7,7 +7,7 @@ replaces those that are missing or corrupt.
 import asyncio
 import logging
 import math
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import suppress
 from typing import ClassVar, NoReturn
 
@@ -15,7 +15,7 @@ from consentry.ir.columns import Column
 from consentry.ir.lookups import list_key_tests
 from consentry.model.errors import ConsentryError
 from consentry.model.identity import NodeId
-from consentry.model.part_files import INDEXED_ROW_COUNT_MAX, PartFile
+from consentry.model.part_files import INDEXED_ROW_COUNT_MAX, PartFile, format_index_name
 from consentry.model.thresholds import get_thresholds
 from consentry.runtime.cache import LruCache
 from consentry.runtime.environment import Environment
@@ -74,6 +74,9 @@ class KeyIndexes:
         )
         # These have no rare value in that part, so earlier parts get no index of them.
         self._frequent_columns = LruCache[tuple[str, Column], None](_VERIFICATION_COUNT_MAX)
+        # By blob id and file name. Each load lists the tables, and beside a busy event loop a
+        # thread waits for the interpreter's lock after every system call.
+        self._index_sizes = LruCache[str, dict[str, int]](_VERIFICATION_COUNT_MAX)
         # Each with the time until which it yields to all other work
         self._requests: asyncio.Queue[tuple[BuildKeyIndexes, float]] = asyncio.Queue(
             _REQUEST_COUNT_MAX
@@ -97,10 +100,24 @@ class KeyIndexes:
 
     async def list_indexes(self, snapshot: Snapshot) -> tuple[KeyIndexInfo, ...]:
         blob_ids = [part.blob.blob_id for part in snapshot.parts]
-        sizes = await self._run_io(self._files.list_index_sizes, blob_ids, snapshot.table.columns)
-        return tuple(
-            KeyIndexInfo(column.name, len(items), sum(items)) for column, items in sizes.items()
-        )
+        if missing_ids := [blob_id for blob_id in blob_ids if blob_id not in self._index_sizes]:
+            listing = await self._run_io(self._files.list_index_sizes, missing_ids)
+            for blob_id in missing_ids:
+                if blob_id not in self._index_sizes:  # A build may have ended meanwhile.
+                    self._index_sizes.put(blob_id, listing[blob_id])
+        part_sizes = list(filter(None, map(self._index_sizes.get, blob_ids)))
+        infos = []
+        for column in snapshot.table.columns:
+            name = format_index_name(column.name, column.type)
+            if sizes := [item[name] for item in part_sizes if name in item]:
+                infos.append(KeyIndexInfo(column.name, len(sizes), sum(sizes)))
+        return tuple(infos)
+
+    async def _refresh_index_sizes(self, blob_ids: Iterable[str]) -> dict[str, dict[str, int]]:
+        listing = await self._run_io(self._files.list_index_sizes, blob_ids)
+        for blob_id, sizes in listing.items():
+            self._index_sizes.put(blob_id, sizes)
+        return listing
 
     async def _send_request(self, node: NodeId, request: BuildKeyIndexes) -> None:
         if node == self._environment.node:
@@ -137,7 +154,8 @@ class KeyIndexes:
         self, part: PartFile, columns: Sequence[Column], deadline: float
     ) -> None:
         blob_id, times = part.blob_id, self._verification_times
-        existing = await self._run_io(self._files.list_index_sizes, [blob_id], columns)
+        sizes = (await self._refresh_index_sizes([blob_id]))[blob_id]
+        existing = [c for c in columns if format_index_name(c.name, c.type) in sizes]
         due = _select_due_columns(times, blob_id, columns, VERIFICATION_INTERVAL_SECONDS)
         if not (due := tuple(c for c in columns if c in due or c not in existing)):
             return
@@ -149,6 +167,7 @@ class KeyIndexes:
                 )
         finally:
             await asyncio.shield(self._run_io(self._files.remove_orphaned_indexes, blob_id))
+        await self._refresh_index_sizes([blob_id])
         _record_time(times, blob_id, due)
         for column in frequent_columns:
             self._frequent_columns.put((blob_id, column), None)
@@ -161,7 +180,8 @@ class KeyIndexes:
         """Remove all indexes if the disk is filling."""
         cutoff_time = self._environment.get_time() - UNUSED_LIFETIME_SECONDS
         cutoff_time = cutoff_time if await self._has_free_space() else math.inf
-        await self._run_io(self._files.remove_unused_indexes, cutoff_time)
+        blob_ids = await self._run_io(self._files.remove_unused_indexes, cutoff_time)
+        await self._refresh_index_sizes(sorted(blob_ids))
 
 
 def _select_large_parts(parts: Sequence[PartFile]) -> list[PartFile]:
