@@ -13,10 +13,13 @@ from consentry.consent.messages import (
 )
 from consentry.consent.resources.data import TableResources
 from consentry.model.identity import NodeId
+from consentry.runtime.cache import LruCache
 from consentry.runtime.tasks import wait_for_first
 from consentry.transport.interface import Peer, Request
-from consentry.wire.storage import Catalog, PublishedTable
+from consentry.wire.storage import Catalog, PublishedTable, TableInfo
 from consentry.wire.token_keys import derive_public_key
+
+_ANNOUNCED_TABLE_COUNT_MAX = 1000
 
 
 class CatalogPublisher:
@@ -25,6 +28,8 @@ class CatalogPublisher:
         self._policies = policies
         # The catalog that each gateway was served, or None while it is read, and the time
         self._subscribers: dict[NodeId, tuple[Catalog | None, float]] = {}
+        # By table name: a snapshot that has the columns of a completed announcement
+        self._announced_ids = LruCache[str, str](_ANNOUNCED_TABLE_COUNT_MAX)
 
     @cached_property
     def _sealing_key(self) -> bytes:
@@ -38,6 +43,13 @@ class CatalogPublisher:
         """Return once every reachable gateway has dropped an outdated copy of the catalog."""
         nodes = self._resources.transport.rank_nodes(self._resources.member)
         await self._notify_nodes(nodes, RefreshCatalog())
+
+    async def announce_load(self, table: TableInfo) -> None:
+        """Like `announce_change`, unless this node has announced the same columns of `table`."""
+        earlier_id = self._announced_ids.get(table.name)
+        if not (earlier_id and await self._resources.tables.find_predecessor(table, earlier_id)):
+            await self.announce_change()
+        self._announced_ids.put(table.name, table.snapshot_id)
 
     async def _notify_nodes(self, nodes: Sequence[NodeId], request: Request[None]) -> None:
         transport = self._resources.transport

@@ -63,7 +63,7 @@ async def load_table(call: Call, name: str, body: LoadRequest) -> TableInfo:
     table = await call.context.tables.load_table(call.user, name, body, call.outcome)
     if body.mode != "append":
         await call.context.services.witnesses.publish()
-    await call.context.services.catalog.announce_change()
+    await call.context.services.catalog.announce_load(table)
     return table
 
 
