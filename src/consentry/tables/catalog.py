@@ -157,13 +157,12 @@ class VersionedCatalog:
         """
         event_keys = [EVENT_PREFIX + item for item in (change_id, *other_ids)]
 
-        async def find_details() -> dict[str, Any] | None:
-            events = await self._ledger.read(event_keys)
+        def find_details(events: dict[str, Record]) -> dict[str, Any] | None:
             event = next(filter(None, map(events.get, event_keys)), None)
             return None if event is None else decode(event.value, EventRecord).details
 
-        async def create_record(current: CatalogVersion) -> Record:
-            if (details := await find_details()) is not None:
+        async def create_record(current: CatalogVersion, events: dict[str, Record]) -> Record:
+            if (details := find_details(events)) is not None:
                 if check_repetition is not None:
                     await check_repetition(details)
                     successor = replace(add_barrier(current, details["table"]), event=None)
@@ -185,11 +184,9 @@ class VersionedCatalog:
 
         async def create_proposal() -> Record:
             while True:
-                # Every proposer publishes version n before it proposes n + 1. After this, the
-                # events of all versions up to `current` are therefore visible to a majority read.
-                current = await self.publish_current()
+                current, events = await self._publish_and_read_events(event_keys)
                 try:
-                    return await create_record(current)
+                    return await create_record(current, events)
                 except (NotFoundError, CorruptPartError):  # A purge may have deleted a part since.
                     if (await self.read_current()).number == current.number:
                         raise
@@ -197,7 +194,27 @@ class VersionedCatalog:
         async with self._lock.acquire(expected_snapshot_id), contender.enclose_request():
             record = await outcome.commit_record(self._ledger, check_change)
             version = await self._publish(record)
-        return (version.event is None and await find_details()) or _get_details(version)
+        events = await self._ledger.read(event_keys) if version.event is None else {}
+        return find_details(events) or _get_details(version)
+
+    async def _publish_and_read_events(
+        self, keys: Sequence[str]
+    ) -> tuple[CatalogVersion, dict[str, Record]]:
+        """Like `publish_current`, with each event under `keys` of that or an earlier version.
+
+        Every proposer publishes version n before it proposes n + 1. So a read that starts after
+        a version was chosen finds the events of all earlier ones.
+        """
+        record = self._ledger.get_last_local(CATALOG_PREFIX)
+        version, events, last_record = await asyncio.gather(
+            self._publish(record), self._ledger.read(keys), self._read_last_record()
+        )
+        if last_record != record:
+            version, events = await asyncio.gather(
+                self._publish(last_record), self._ledger.read(keys)
+            )
+        last_events = _create_events(last_record) if last_record else []
+        return version, {item.key: item for item in last_events} | events
 
     async def commit_empty_version(self) -> None:
         async def create_successor(current: CatalogVersion) -> CatalogVersion:

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, Sequence
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
@@ -14,6 +14,7 @@ from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.ledger.requests import RequestOutcome
 from consentry.model.encoding import encode
 from consentry.model.errors import (
+    ConsentryError,
     CorruptFileError,
     NotFoundError,
     StaleRequestError,
@@ -137,8 +138,14 @@ class PartStore:
             return (await self._catalog.read_current()).number
 
         # All copies of the request have the version of the first, so a purge covers a late one too.
-        catalog_version = await outcome.decide_checks(read_version, int)
-        return await self._create(write_file, byte_count, table, catalog_version, None)
+        version = asyncio.ensure_future(outcome.decide_checks(read_version, int))
+        try:
+            return await self._create(write_file, byte_count, table, version, None)
+        except ConsentryError:
+            await version  # Its error takes precedence.
+            raise
+        finally:
+            version.cancel()
 
     async def merge(
         self,
@@ -260,6 +267,16 @@ class PartStore:
                 raise NotFoundError(f"part_id={part_id!r} was not uploaded to this member")
         return [decode_value(records[key], Upload) for key in keys]
 
+    async def read_returned_uploads(self, part_ids: Sequence[str]) -> list[Upload]:
+        """Like `read_uploads`, for ids that `receive` has returned: a majority has those."""
+        if len(part_ids) <= _READ_BATCH_SIZE:
+            with suppress(UnavailableError):  # Another replica may have a missing archive file.
+                records = (self._ledger.get_local(PART_PREFIX + item) for item in part_ids)
+                uploads = [decode_value(record, Upload) for record in records if record]
+                if len(uploads) == len(part_ids):
+                    return uploads
+        return await self.read_uploads(part_ids)
+
     async def select_undeleted(self, parts: Sequence[Part]) -> list[Part]:
         by_key = {CLOSED_PREFIX + BLOB_PREFIX + part.blob.blob_id: part for part in parts}
         closures = await self._read_records(list(by_key))  # Neighbours share an archive file.
@@ -316,7 +333,7 @@ class PartStore:
         write_file: Callable[[str], Awaitable[str]],
         estimated_bytes: int,
         table: str | None,
-        catalog_version: int,
+        catalog_version: int | Awaitable[int],
         writer: PartWriter | None,
         **fields: Any,
     ) -> Upload:
@@ -329,7 +346,7 @@ class PartStore:
         self,
         write_file: Callable[[str], Awaitable[str]],
         table: str | None,
-        catalog_version: int,
+        catalog_version: int | Awaitable[int],
         writer: PartWriter | None,
         fields: dict[str, Any],
     ) -> Upload:
@@ -351,7 +368,7 @@ class PartStore:
                 part,
                 description.columns,
                 now,
-                catalog_version,
+                catalog_version if isinstance(catalog_version, int) else await catalog_version,
                 table,
                 remove_bounds(statistics),
                 encrypted_statistics=await self._blobs.replica.run_io(

@@ -44,10 +44,13 @@ class PartRetention:
 
     async def check_uploads(self, current: CatalogVersion, uploads: Sequence[Upload]) -> None:
         """Raise `ConflictError` unless the successor of `current` may add `uploads` to a table."""
-        version_min = await self.find_upload_version_min(current)
         parts = [upload.part for upload in uploads]
-        retired_ids = await self._parts.read_retirements([part.blob.blob_id for part in parts])
-        undeleted_parts = set(await self._parts.select_undeleted(parts))
+        version_min, retired_ids, undeleted = await asyncio.gather(
+            self.find_upload_version_min(current),
+            self._parts.read_retirements([part.blob.blob_id for part in parts]),
+            self._parts.select_undeleted(parts),
+        )
+        undeleted_parts = set(undeleted)
         for upload in uploads:
             if (
                 upload.catalog_version < version_min

@@ -208,7 +208,7 @@ class TableStore:
         request = replace(
             request, complete_through=normalize_complete_through(request.complete_through)
         )
-        uploads = await self._parts.read_uploads(request.part_ids)
+        uploads = await self._parts.read_returned_uploads(request.part_ids)
         for upload in uploads:
             if upload.table not in (None, name):
                 raise InvalidRequestError(
