@@ -42,13 +42,30 @@ class Intents:
         self._environment = environment
         self._ledger = ledger
 
-    async def open_intent(
-        self, token_id: str, write: Write, check_token: Callable[[], Awaitable[None]]
-    ) -> Record:
-        """Return the intent's closure, which may be stored once the write is on a majority."""
+    async def store_intent(self, token_id: str, write: Write) -> str:
+        """Return the intent's key. Only a barrier can take effect without a commit."""
         key = f"{INTENT_GROUP}/{self._environment.create_id()}"
         value = encode(_Intent(token_id, write))
         await self._ledger.append([Record(key, value, self._environment.get_time(), INTENT_GROUP)])
+        return key
+
+    def discard_intent(self, key: str) -> None:
+        """Close a stored intent that this node will not commit."""
+        with suppress(UnavailableError):
+            self._ledger.publish([self._create_closure(key)])
+
+    async def open_intent(
+        self,
+        token_id: str,
+        write: Write,
+        check_token: Callable[[], Awaitable[None]],
+        stored_key: str | None = None,
+    ) -> Record:
+        """Return the intent's closure, which may be stored once the write is on a majority.
+
+        `stored_key` is what `store_intent` has returned for the same `token_id` and `write`.
+        """
+        key = stored_key or await self.store_intent(token_id, write)
         await check_token()
         if not write.is_barrier and not await self._decide_commit(key, True):
             await check_token()

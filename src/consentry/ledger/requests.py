@@ -10,6 +10,7 @@ its copy at any later time. So every operation has two phases:
 A refused request therefore never takes effect, and an accepted one does so at most once.
 """
 
+import asyncio
 import itertools
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -58,12 +59,15 @@ class RequestOutcome:
         """
         indexes = itertools.count()
         while True:
-            proposal = await self.decide_checks(checks, Record, next(indexes))
+            proposal = await self._decide_proposal(checks, next(indexes))
             await self.authorize_write(Write((proposal,)))
             chosen = await ledger.decide([proposal])
             if chosen == [proposal]:
                 return proposal
             await ledger.append(chosen)
+
+    async def _decide_proposal(self, checks: Callable[[], Awaitable[Record]], index: int) -> Record:
+        return await self.decide_checks(checks, Record, index)
 
 
 UNRECORDED = RequestOutcome()
@@ -90,15 +94,42 @@ class RecordedOutcome(RequestOutcome):
         self._token_id = token_id
         self._is_decided = False
         self._closures: list[Record] = []
+        self._intents = Intents(environment, ledger)
+        self._stored_keys: dict[Write, str] = {}  # Of the intents that await their commit
 
     async def check_token(self) -> None:
         await self._authenticate()
 
     async def authorize_write(self, write: Write) -> None:
         if self._token_id is not None:
-            intents = Intents(self._environment, self._ledger)
             check_token = self._check_continuation if self._closures else self.check_token
-            self._closures.append(await intents.open_intent(self._token_id, write, check_token))
+            key = self._stored_keys.pop(write, None)
+            closure = await self._intents.open_intent(self._token_id, write, check_token, key)
+            self._closures.append(closure)
+
+    async def _decide_proposal(self, checks: Callable[[], Awaitable[Record]], index: int) -> Record:
+        """Store the intent of this copy's proposal in the same round. It is usually chosen."""
+        stores: dict[Record, asyncio.Task[str]] = {}
+
+        async def check_and_start_intent() -> Record:
+            proposal = await checks()
+            if self._token_id is not None:
+                store = self._intents.store_intent(self._token_id, Write((proposal,)))
+                stores[proposal] = asyncio.create_task(store)
+            return proposal
+
+        try:
+            chosen = await self.decide_checks(check_and_start_intent, Record, index)
+            if task := stores.pop(chosen, None):
+                self._stored_keys[Write((chosen,))] = await task
+            return chosen
+        finally:
+            for task in stores.values():
+                task.add_done_callback(self._discard_intent)
+
+    def _discard_intent(self, store: "asyncio.Task[str]") -> None:
+        if not store.cancelled() and store.exception() is None:
+            self._intents.discard_intent(store.result())
 
     async def _check_continuation(self) -> None:
         """A request that has written cannot be refused, and only a revocation stops it."""
