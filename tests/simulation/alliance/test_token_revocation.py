@@ -206,7 +206,7 @@ def test_other_nodes_settle_the_intent_of_a_silent_node(prepare_request, tmp_pat
     ("prepare_request", "function_name", "old", "new"),
     [
         *((item, "settle_token_intents", "== token_id", "is None") for item in MEMBERS),
-        (prepare_policy, "open_intent", "await check_token() if not", "if not"),
+        (prepare_token, "open_intent", "await check_token() if not", "if not"),
         (prepare_policy, "open_intent", "not await self._decide_commit(key, True)", "False"),
     ],
 )
