@@ -5,6 +5,7 @@ import datetime
 import os
 import sys
 import threading
+from collections import Counter
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import cache, lru_cache
@@ -115,6 +116,7 @@ class Footer(NamedTuple):
     writer: str
     has_trusted_statistics: bool
     null_counts: dict[str, int]  # By name, of the flat columns that have a trusted count
+    uncompressed_bytes: Counter[str]  # By lowercase name. A dictionary has each value once
 
 
 @lru_cache(maxsize=_CACHED_PART_COUNT_MAX)
@@ -126,15 +128,20 @@ def read_footer(part: PartFile) -> Footer:
         reader.seek(max(part.byte_count - byte_count, 0))
         metadata = pyarrow.parquet.read_metadata(pyarrow.BufferReader(reader.read(byte_count)))
     writer = sys.intern(metadata.created_by or "")
-    if not has_trusted_statistics(metadata):
-        return Footer(metadata.num_rows, writer, False, {})
     row_groups, null_counts = list(map(metadata.row_group, range(metadata.num_row_groups))), {}
+    sizes = Counter[str]()
+    for index, column in enumerate(metadata.schema):
+        name = column.path if column.path == column.name else column.path.partition(".")[0]
+        chunk_sizes = (row_group.column(index).total_uncompressed_size for row_group in row_groups)
+        sizes[sys.intern(name.lower())] += sum(chunk_sizes)
+    if not has_trusted_statistics(metadata):
+        return Footer(metadata.num_rows, writer, False, {}, sizes)
     for index, column in enumerate(metadata.schema):
         if column.path == column.name and not column.max_repetition_level:
             chunks = [row_group.column(index).statistics for row_group in row_groups]
             if all(item is not None and item.has_null_count for item in chunks):
                 null_counts[sys.intern(column.name)] = sum(item.null_count for item in chunks)
-    return Footer(metadata.num_rows, writer, True, null_counts)
+    return Footer(metadata.num_rows, writer, True, null_counts, sizes)
 
 
 def _fold_ascii(name: str) -> bytes:

@@ -2,27 +2,14 @@
 
 import asyncio
 
-import duckdb
 import pytest
 
-from consentry.owner.scan.estimates import estimate_scan
 from consentry.owner.scan.transfer import Link, LinkWriter
 from consentry.runtime.priority import Priority
 from consentry.workers.messages import Segment, SegmentFile
-from tests.support.engine import plan_scan
 from tests.support.simulator.loop import SimulatedLoop
 
 MIB = 1 << 20
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a text value counts as 20 bytes")
-def test_estimate_of_a_scan_includes_long_text(tmp_path):
-    """An escrow reserves no disk space for a scan that is estimated as small."""
-    path = tmp_path / "part"
-    rows = duckdb.sql("SELECT repeat(md5(range::TEXT), 30) AS body FROM range(100000)")
-    rows.write_parquet(str(path))
-    estimate = estimate_scan(plan_scan("SELECT body FROM alliance.t", path), "bank_01")
-    assert estimate.output_row_bytes == pytest.approx(30 * 32, rel=0.5)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a slow batch gives up its turn")

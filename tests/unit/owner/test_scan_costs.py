@@ -112,3 +112,22 @@ def test_scan_that_is_sent_at_once_is_not_sampled(paths, statements):
     statements.clear()
     assert add_estimate(scan).estimate_output_bytes() == 8 * ROW_COUNT
     assert len(statements) == 1
+
+
+def test_estimate_of_a_scan_includes_long_text(tmp_path):
+    """An escrow reserves no disk space for a scan that is estimated as small."""
+    path = tmp_path / "part"
+    rows = duckdb.sql("SELECT repeat(md5(range::TEXT), 30) AS body FROM range(100000)")
+    rows.write_parquet(str(path))
+    estimate = estimate_scan(plan_scan("SELECT body FROM alliance.t", path), "bank_01")
+    assert estimate.output_row_bytes == pytest.approx(30 * 32, rel=0.5)
+
+
+def test_long_text_does_not_raise_the_estimate_of_another_column(tmp_path, statements):
+    path = tmp_path / "part"
+    sql = "SELECT repeat(md5(range::TEXT), 30) AS body, range::TEXT AS name FROM range(100000)"
+    duckdb.sql(sql).write_parquet(str(path))
+    scan = plan_scan("SELECT name FROM alliance.t", path)
+    statements.clear()
+    assert estimate_scan(scan, "bank_01").output_row_bytes == 20
+    assert not statements

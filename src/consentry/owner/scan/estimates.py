@@ -23,6 +23,7 @@ from consentry.ir.scans import (
     Term,
 )
 from consentry.model.encoding import compute_digest
+from consentry.model.part_files import PartFile
 from consentry.model.thresholds import get_thresholds
 from consentry.owner.scan.evaluation import get_parameter_values, hide_engine_errors
 from consentry.owner.scan.lookups import probe_indexes
@@ -33,6 +34,7 @@ from consentry.runtime.cache import LruCache
 from consentry.workers import database
 from consentry.workers.interface import Scan, ScanEstimate
 from consentry.workers.key_index import Candidates
+from consentry.workers.part_file_system import read_footer
 
 _NARROW_TYPE = re.compile(r"BOOLEAN|.*INT|U?INTEGER|FLOAT|DOUBLE|DECIMAL.*\)|DATE|TIME[A-Z_ ]*")
 _NARROW_VALUE_BYTES, _WIDE_VALUE_BYTES = 8, 20
@@ -105,7 +107,8 @@ def _estimate_lookup(
             fetch_cost = math.ceil(count * _FETCH_COST / estimate.filter_row_bytes)
             row_counts[index] = min(row_counts[index], fetch_cost)
     candidate_count = sum(item.row_count for item in probes.values()) * total / probed_count
-    output_bytes = candidate_count * _estimate_row_bytes(scan.spec.columns)
+    matched_parts = [scan.parts[index] for index, item in probes.items() if item.row_count]
+    output_bytes = candidate_count * _bound_output_row_bytes(scan.spec, matched_parts)
     thresholds, read_count = get_thresholds(), sum(row_counts)
     if output_bytes > thresholds.lookup_output_bytes_max or (
         scan.unannounced_bytes_max is not None
@@ -125,7 +128,7 @@ def _estimate_output_row_bytes(
     pairs = zip(scan.parts, matches, strict=True)
     candidates = [(part, match) for part, match in pairs if match.is_candidate and match.row_count]
     row_count = sum(match.row_count for _, match in candidates)
-    row_bytes: float = _estimate_row_bytes(scan.spec.columns)
+    row_bytes = _bound_output_row_bytes(scan.spec, [part for part, _ in candidates])
     window_share, bytes_min = 1.0, get_thresholds().sampled_output_bytes_min
     if scan.unannounced_bytes_max is not None:
         bytes_min = min(bytes_min, max(scan.unannounced_bytes_max, _UNSAMPLED_BYTES_MAX))
@@ -152,10 +155,25 @@ def _estimate_output_row_bytes(
     return window_share * row_bytes
 
 
+def _bound_output_row_bytes(spec: ScanSpec, parts: Sequence[PartFile]) -> float:
+    """Take the width of long values from the footer of the largest of `parts`."""
+    row_bytes: float = _estimate_row_bytes(spec.columns)
+    if parts and not _are_narrow(spec.columns):
+        with suppress(*_ROW_ERRORS):
+            footer = read_footer(max(parts, key=attrgetter("byte_count")))
+            for name in spec.source_columns:
+                value_bytes = footer.uncompressed_bytes[name.lower()] / max(footer.row_count, 1)
+                row_bytes += max(value_bytes - _WIDE_VALUE_BYTES, 0)
+    return row_bytes
+
+
+def _are_narrow(columns: Iterable[Column]) -> bool:
+    return all(_NARROW_TYPE.fullmatch(column.type) for column in columns)
+
+
 def _has_known_width(spec: ScanSpec) -> bool:
     """Return whether the output's size follows from the number of rows that pass the filter."""
-    is_narrow = all(_NARROW_TYPE.fullmatch(column.type) for column in spec.columns)
-    return is_narrow and not spec.is_grouped
+    return _are_narrow(spec.columns) and not spec.is_grouped
 
 
 def _find_window_terms(spec: ScanSpec) -> dict[int, Term]:
