@@ -1,6 +1,7 @@
-"""Bounds the attempts, staged inputs and memory of an escrow node. See journal/placement.md.
+"""Bounds the attempts, staged runs, inputs and memory of an escrow node.
 
 A job holds no worker or memory while it waits for its inputs. The engine grants the workers.
+See journal/placement.md and journal/admission.md.
 """
 
 import asyncio
@@ -8,6 +9,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 
+from consentry.escrow.stream_slots import StreamSlots
 from consentry.runtime.priority import Priority, PrioritySemaphore
 from consentry.runtime.tasks import wait_for_first
 from consentry.runtime.timings import enter_phase
@@ -21,6 +23,9 @@ _JOB_MEMORY_BYTES_MIN = 1 << 30
 _SMALL_ATTEMPT_COUNT = 64  # Each has a connection and a file per owner
 _STAGED_BYTES_PER_MEMORY_BYTE = 4
 _UNCOUNTED_BYTES_MAX = 1 << 20
+# Of a whole escrow, since every node has a session of each. More would only share its threads.
+_STAGED_RUN_COUNT = 16
+_STAGED_RUN_EXEMPT_COUNT = 2
 _LARGE_JOB_LOAD = 4  # In small jobs
 _SLOT_BYTES_MIN = 128 << 20
 # Once a job or task has held memory for this long, other runs may use the spare memory.
@@ -35,6 +40,7 @@ class EscrowLimits:
     partition_bytes: int
     retained_bytes: int = RETAINED_BYTES
     thread_count: int = 1
+    descriptor_count: int = 65536
 
 
 def format_requester(contract: Contract) -> str:
@@ -50,6 +56,8 @@ class Reservation:
         self._priority = priority
         self._weights: dict[PrioritySemaphore, int] = {}
         self._disk_lock = asyncio.Lock()
+        self._staged_bytes = 0
+        self._excess_bytes = 0  # Of `_staged_bytes`, beyond the share of `Admission.disk`
 
     async def admit_attempt(self) -> None:
         """Call this before the permits are requested."""
@@ -61,14 +69,49 @@ class Reservation:
             await wait_for_first(self._acquire(queue, 1, "admission_queue") for queue in queues)
         enter_phase("permits")
 
+    async def admit_stages(
+        self, input_bytes: int, descriptor_count: int, node_count: int, staged_bytes: int
+    ) -> None:
+        """Wait until this node may coordinate a run that opens `descriptor_count` on each node.
+
+        The other nodes never wait, so each of the `node_count` admits only its share of the runs.
+        Call `reserve_disk` afterwards: an admitted run may be waiting for this job's disk share.
+        """
+        admission, capacity = self._admission, self._admission.stages.capacity
+        # The other half is for connections, and for jobs without stages.
+        descriptors_max = admission.descriptor_count / 2 / (_STAGED_RUN_EXEMPT_COUNT + 1)
+        weight = max(
+            min(input_bytes, capacity * 2 // 3),
+            capacity // max(_STAGED_RUN_COUNT // node_count, 2),
+            int(capacity * min(descriptor_count * node_count / descriptors_max, 1)),
+        )
+        self.is_large, self._priority.size = True, max(input_bytes, self._priority.size)
+        self._release(admission.disk)
+        if staged_bytes <= _UNCOUNTED_BYTES_MAX:
+            self._release_attempt()
+        await self._acquire(admission.stages, weight, "admission_queue")
+        enter_phase("transfer")
+
+    def has_disk_share(self) -> bool:
+        return self._admission.disk in self._weights
+
+    def record_staged_bytes(self, byte_count: int) -> None:
+        """Make later jobs wait for the inputs that have arrived beyond this job's estimate."""
+        admission, self._staged_bytes = self._admission, byte_count
+        excess_bytes = 0
+        if byte_count > admission.small_input_bytes:
+            weight = min(byte_count, admission.disk_share_max)
+            excess_bytes = max(weight - self._weights.get(admission.disk, 0), 0)
+        added_bytes, self._excess_bytes = excess_bytes - self._excess_bytes, excess_bytes
+        admission.disk.set_capacity(admission.disk.capacity - added_bytes)
+
     async def reserve_disk(self, input_bytes: int, staged_bytes: int = 0) -> None:
         """Wait until inputs of this expected Arrow size may be staged. Small ones never wait.
 
         `staged_bytes` of them have arrived already. Concurrent calls can only raise the share.
         """
         admission = self._admission
-        # No single job fills the queue's capacity, so a smaller one can always overtake it.
-        weight = min(input_bytes, admission.disk.capacity // 2)
+        weight = min(input_bytes, admission.disk_share_max)
         async with self._disk_lock:
             if input_bytes <= admission.small_input_bytes:
                 return
@@ -79,6 +122,7 @@ class Reservation:
             if weight > self._weights.get(admission.disk, 0):
                 await self._acquire(admission.disk, weight, "disk_queue")
                 enter_phase("transfer")
+                self.record_staged_bytes(self._staged_bytes)
             self._release_attempt()
 
     async def reserve_memory(self, staged_bytes: int) -> int:
@@ -110,6 +154,7 @@ class Reservation:
         self._admission.memory_grants.pop(self, None)
         for queue in list(self._weights):
             self._release(queue)
+        self.record_staged_bytes(0)
 
     async def _acquire_memory(self, memory_bytes: int) -> int:
         """Return `memory_bytes`, or a smaller share of the spare memory."""
@@ -160,9 +205,14 @@ class Admission:
         self.attempts = PrioritySemaphore(_SMALL_ATTEMPT_COUNT, exempt_count=2)
         # One per requester, so that the queued jobs of a few cannot keep out all others.
         self.spare_attempts = PrioritySemaphore(1, exempt_count=_SMALL_ATTEMPT_COUNT - 1)
-        self.disk = PrioritySemaphore(
-            _STAGED_BYTES_PER_MEMORY_BYTE * limits.memory_bytes, exempt_count=1
-        )
+        disk_bytes = _STAGED_BYTES_PER_MEMORY_BYTE * limits.memory_bytes
+        self.disk = PrioritySemaphore(disk_bytes, exempt_count=1)
+        # No single job fills the queue's capacity, so a smaller one can always overtake it.
+        self.disk_share_max = disk_bytes // 2
+        # Of the runs that this node coordinates, in their bytes on all nodes
+        self.stages = PrioritySemaphore(disk_bytes, exempt_count=_STAGED_RUN_EXEMPT_COUNT)
+        self.descriptor_count = limits.descriptor_count
+        self.streams = StreamSlots()
         self.memory = PrioritySemaphore(self.large_bytes)
         # Beyond `limits.memory_bytes`, so that a runaway job does not block the other large ones.
         self.spare_memory = PrioritySemaphore(limits.memory_bytes // 4, exempt_count=1)
@@ -174,7 +224,13 @@ class Admission:
         return sum(_LARGE_JOB_LOAD if item.is_large else 1 for item in self._reservations)
 
     def get_queues(self) -> dict[str, PrioritySemaphore]:
-        return {"admission": self.attempts, "disk": self.disk, "memory": self.memory}
+        return {
+            "admission": self.attempts,
+            "stages": self.stages,
+            "disk": self.disk,
+            "streams": self.streams.shared,
+            "memory": self.memory,
+        }
 
     async def wait_for_long_job(self, priority: Priority) -> None:
         """Return once a job of another run than `priority`'s has held `memory` for a long time."""

@@ -25,6 +25,7 @@ from consentry.escrow.messages import ExecuteRun
 from consentry.escrow.reuse_checks import confirm_reuse
 from consentry.escrow.stages.coordination import run_tasks
 from consentry.escrow.stages.layout import ExecutionLayout, create_layout
+from consentry.escrow.stages.loading import estimate_descriptor_count
 from consentry.escrow.stages.sessions import Sessions
 from consentry.escrow.store.object_store import ObjectStore
 from consentry.escrow.store.objects import Origin, StoredResult, check_retention
@@ -170,6 +171,9 @@ class Jobs:
             ).run_tasks()
             sizes = fetcher.sum_fragment_bytes(), fetcher.list_pending()
             layout = await create_layout(resources, execution, graph, *sizes, admission, reuse)
+            if layout.graph.stages and not sessions.has_lease(layout):  # Else it was admitted
+                descriptor_count = estimate_descriptor_count(resources, layout)
+                await fetcher.admit_stages(layout.byte_count, descriptor_count)
             await fetcher.stage_large_inputs(layout.list_pulled_inputs())
             return layout
 

@@ -240,6 +240,7 @@ def _create_context(
         limits.partition_bytes,
         limits.retained_bytes,
         limits.thread_count,
+        resource.getrlimit(resource.RLIMIT_NOFILE)[1],  # The engine raises the soft limit to it
     )
     services = Services(
         environment, transport, ledger, signer, engine, blobs, tables, escrow_limits

@@ -170,3 +170,68 @@ def test_concurrent_reservations_of_one_job_leave_it_the_largest_share():
         assert admission.disk.used_weight == 0
 
     asyncio.run(run())
+
+
+def count_admitted_runs(requesters, input_bytes, descriptor_count, node_count=5):
+    async def run():
+        admission = Admission(LIMITS)
+        with ExitStack() as stack:
+            reservations = [
+                stack.enter_context(admission.create_reservation(r)) for r in requesters
+            ]
+            runs = [
+                asyncio.create_task(item.admit_stages(input_bytes, descriptor_count, node_count, 0))
+                for item in reservations
+            ]
+            await run_ready_tasks()
+            return sum(run.done() for run in runs)
+
+    return asyncio.run(run())
+
+
+def test_staged_runs_are_admitted_by_count_bytes_and_descriptors():
+    for run_count in (16, 64):
+        assert count_admitted_runs("a" * run_count, GIB, 100) == 3
+        assert count_admitted_runs("a" * run_count, GIB, 100, node_count=1) == 16
+        assert count_admitted_runs("a" * run_count, 30 * GIB, 100) == 2
+        assert count_admitted_runs("a" * run_count, GIB, 10_000) == 1
+        assert count_admitted_runs(map(str, range(run_count)), GIB, 10_000) == 3
+
+
+def test_run_that_waits_for_stages_holds_no_disk_share():
+    """The admitted run may need that share before it can end."""
+
+    async def run():
+        admission = Admission(LIMITS)
+        with ExitStack() as stack:
+            admitted, *queued = (
+                stack.enter_context(admission.create_reservation("a")) for _ in range(3)
+            )
+            await admitted.admit_stages(GIB, 10_000, 5, 0)
+            for item in queued:
+                await item.reserve_disk(32 * GIB)
+            waiters = [asyncio.create_task(item.admit_stages(GIB, 100, 5, 0)) for item in queued]
+            await asyncio.wait_for(admitted.reserve_disk(32 * GIB), 30)
+            assert not any(waiter.done() for waiter in waiters)
+
+    asyncio.run(run())
+
+
+def test_inputs_beyond_their_estimate_count_against_the_disk():
+    async def run():
+        admission = Admission(LIMITS)
+        with ExitStack() as stack:
+            unannounced, underestimated, later = (
+                stack.enter_context(admission.create_reservation("a")) for _ in range(3)
+            )
+            unannounced.record_staged_bytes(30 * GIB)
+            await underestimated.reserve_disk(2 * GIB)
+            underestimated.record_staged_bytes(30 * GIB)
+            waiter = asyncio.create_task(later.reserve_disk(5 * GIB))
+            await run_ready_tasks()
+            assert not waiter.done()
+            unannounced.release()
+            await waiter
+        assert admission.disk.capacity == 64 * GIB
+
+    asyncio.run(run())

@@ -129,14 +129,28 @@ class InputFetcher:
     def list_pending(self) -> list[OwnerEstimate]:
         return sorted(self._pending, key=lambda item: item.owner)
 
+    async def admit_stages(self, input_bytes: int, descriptor_count: int) -> None:
+        """Call this before `stage_large_inputs`. `descriptor_count` is that of one node."""
+        # A job with complete inputs keeps its disk share, so that queue already bounds such jobs.
+        if self._pending or not self._reservation.has_disk_share():
+            node_count = self._count_nodes(self._resources.member)
+            await self._reservation.admit_stages(
+                input_bytes, descriptor_count, node_count, self._count_staged_bytes()
+            )
+
     async def stage_large_inputs(self, omitted: Collection[tuple[str, str]] = ()) -> None:
-        """Stage the pending inputs, but for the (owner, fragment name) pairs in `omitted`."""
+        """Stage the pending inputs, but for the (owner, fragment name) pairs in `omitted`.
+
+        The escrow's nodes pull equal shares of those.
+        """
         if not self._pending:
             return
         total_bytes = self.sum_fragment_bytes().total()
         large = [rest for item in self.list_pending() if (rest := item.omit_inputs(omitted)).inputs]
+        local_bytes = self._count_staged_bytes() + sum(item.byte_count for item in large)
+        local_bytes += (total_bytes - local_bytes) // self._count_nodes(self._resources.member)
         self._pending = []
-        await self._reservation.reserve_disk(total_bytes, self._unannounced_bytes)
+        await self._reservation.reserve_disk(local_bytes, self._unannounced_bytes)
         await self._announce_inputs(total_bytes)
         await gather_or_cancel(
             self._pull_part_ranges(item, get_stream_count_max(item.byte_count, total_bytes))
@@ -150,6 +164,7 @@ class InputFetcher:
         for parts in self._parts.values():
             discarded = [parts.pop(key) for key in list(parts) if key[0] in names]
             self.execution.workspace.delete_parts(discarded)
+        self._reservation.record_staged_bytes(self._count_staged_bytes())
 
     async def _ask_owner(self, owner: str, inputs: Sequence[InputRequest]) -> None:
         if not inputs:
@@ -240,7 +255,11 @@ class InputFetcher:
         for item, part in zip(inputs, stream.parts, strict=False):
             self._parts[owner][item.fragment_name, self._round_index, item.part_range.start] = part
             self._unannounced_bytes += 0 if unannounced_bytes_max is None else part.byte_count
+        self._reservation.record_staged_bytes(self._count_staged_bytes())
         return stream.estimates
+
+    def _count_staged_bytes(self) -> int:
+        return sum(part.byte_count for parts in self._parts.values() for part in parts.values())
 
     def _count_nodes(self, owner: str) -> int:
         return len(self._resources.transport.rank_nodes(owner))

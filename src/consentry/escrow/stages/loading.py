@@ -1,6 +1,7 @@
 """Pulls one node's buckets from the owners, in order and several at a time from a small source."""
 
 import asyncio
+from collections import Counter
 from functools import partial
 
 from consentry.consent.messages import BucketRequest, InputRequest, ReleaseRequest
@@ -10,16 +11,30 @@ from consentry.escrow.fetch.encrypted_requests import encrypt_request
 from consentry.escrow.fetch.input_fetcher import pull_from_owner
 from consentry.escrow.stages.layout import ExecutionLayout, Source
 from consentry.escrow.stages.messages import Task
+from consentry.escrow.stream_slots import RunStreamSlots, StreamSlots
 from consentry.ir.graph import Exchange
 from consentry.model.encoding import encode
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
 from consentry.model.thresholds import get_thresholds
+from consentry.runtime.priority import Priority
 from consentry.runtime.tasks import TaskSet, gather_or_cancel
 from consentry.workers.interface import SpooledInput, StagedStream
 
-# Far more streams overflow the queue of the node's link, which then loses control messages.
-_STREAM_COUNT_MAX = 40
+_FILE_BYTES = 16 << 20  # Of Arrow data. A file stays on the disk until all its buckets are spent
+_STREAM_DESCRIPTOR_COUNT = 64  # Sockets, and the copies of the blocks that tasks are reading
+
+
+def estimate_descriptor_count(resources: EngineResources, layout: ExecutionLayout) -> int:
+    """Return about the most files and sockets that one node holds for a run."""
+    node_count = len(resources.environment.roster.get_member(resources.member).nodes)
+    file_count = sum(_count_files(item.byte_count // node_count) for item in layout.sources)
+    task_count = sum(len(layout.list_task_buckets(stage.name)) for stage in layout.graph.stages)
+    return file_count + task_count // node_count + _STREAM_DESCRIPTOR_COUNT
+
+
+def _count_files(byte_count: int) -> int:
+    return 1 + byte_count // _FILE_BYTES
 
 
 class BucketLoader:
@@ -29,6 +44,8 @@ class BucketLoader:
         execution: Execution,
         layout: ExecutionLayout,
         tasks: TaskSet,
+        stream_slots: StreamSlots,
+        priority: Priority,
     ) -> None:
         self._resources = resources
         self._execution = execution
@@ -38,7 +55,11 @@ class BucketLoader:
         self._permit_set = encode(execution.held.permit_set)
         # By source and bucket. None once a task has taken the bucket.
         self._pulls: dict[tuple[Source, int], asyncio.Task[dict[int, SpooledInput]] | None] = {}
-        self._stream_slots = asyncio.Semaphore(_STREAM_COUNT_MAX)  # Granted in order of buckets
+        owner_bytes = Counter[str]()
+        for source in layout.sources:
+            owner_bytes[source.owner] += source.byte_count
+        largest_owner = max(owner_bytes, key=owner_bytes.__getitem__, default="")
+        self._stream_slots = RunStreamSlots(stream_slots, priority, largest_owner)
         self._node_indexes = {source: source.node_index for source in layout.sources}
 
     async def load_bucket(self, task: Task) -> list[tuple[str, SpooledInput]]:
@@ -86,7 +107,7 @@ class BucketLoader:
             pull = partial(self._pull_from_node, source, request, len(buckets))
             return await pull_from_owner(self._resources, nodes, pull, is_spooled=True)
 
-        async with self._stream_slots:
+        async with self._stream_slots.hold_slot(source.owner):
             stream = await self._execution.pull_release(source.owner, request, pull_request)
         return dict(zip(buckets, stream.parts, strict=True))
 

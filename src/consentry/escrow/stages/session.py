@@ -71,7 +71,9 @@ class Session:
         self._layout_id = layout.compute_id()
         self._staged_inputs = staged_inputs
         self._tasks = TaskSet()
-        self._loader = BucketLoader(resources, execution, layout, self._tasks)
+        self._loader = BucketLoader(
+            resources, execution, layout, self._tasks, admission.streams, self.priority
+        )
         self._fetch_slots = asyncio.Semaphore(_FETCHING_TASK_COUNT)
         self._queue_slots = asyncio.Semaphore(_QUEUED_TASK_COUNT)
         self._computations = TaskIndex[TaskOutput](self._tasks)

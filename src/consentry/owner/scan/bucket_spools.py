@@ -2,29 +2,48 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Iterator, Sequence
+import shutil
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
 
 from consentry.model.encoding import encode
 from consentry.model.errors import CorruptFileError
 from consentry.owner.scan.scanners import Scanners
 from consentry.owner.scan.transfer import Transfer
 from consentry.runtime.priority import Priority
+from consentry.wire.storage import DISK_RESERVE_BYTES
 from consentry.workers.interface import Scan
 from consentry.workers.linux import duplicate_file
 from consentry.workers.messages import BucketSegment, SegmentFile, group_by_bucket
 
 _IDLE_TIMEOUT_SECONDS = 60.0  # A later request costs another scan
+_CONTENDED_IDLE_TIMEOUT_SECONDS = 10.0  # While another spool waits for disk space
+_DISK_CHECK_INTERVAL_SECONDS = 0.25
+_DISK_SHARE = 0.5  # Of the space above the reserve. The rest is for other scans, jobs and tables
 
 
 class BucketSpool:
-    def __init__(self, scanners: Scanners, scan: Scan, is_compressed: bool) -> None:
+    def __init__(
+        self,
+        scanners: Scanners,
+        run_id: str,
+        scan: Scan,
+        is_compressed: bool,
+        on_estimate: Callable[[], None],
+    ) -> None:
+        """The scan starts once `is_admitted` is set, after `on_estimate` has been called."""
         assert scan.bucket_hash is not None
+        self.run_id = run_id
+        self.expected_bytes: float | None = None  # On the disk, like `written_bytes`
+        self.written_bytes = 0
+        self.is_admitted = asyncio.Event()
+        self._on_estimate = on_estimate
         self.priority = Priority(scan.requester)  # By the size of all buckets
         self._outputs: list[dict[int, SegmentFile]] = []  # Each by bucket, in one file
         self._changed = asyncio.Event()
         self.unsent_buckets = set(range(scan.bucket_hash.bucket_count))
         self.user_count = 0
         self.idle_timer: asyncio.TimerHandle | None = None
+        self.released_at = 0.0
         self.is_complete = False
         self.is_corrupt = False
         self.scanning = asyncio.create_task(self._scan_rows(scanners, scan, is_compressed))
@@ -36,6 +55,7 @@ class BucketSpool:
             located = zip(data.buckets, data.iter_segments(), strict=True)
             items = (BucketSegment(bucket, *location) for bucket, location in located)
             self._outputs.append(group_by_bucket(file, items))
+            self.written_bytes += data.byte_count
             self._changed.set()
 
     async def iter_files(
@@ -67,8 +87,14 @@ class BucketSpool:
 
     async def _scan_rows(self, scanners: Scanners, scan: Scan, is_compressed: bool) -> None:
         scan = await scanners.estimate_scan(scan)
+        self.expected_bytes = scan.estimate_output_bytes()
+        if is_compressed:
+            stored_bytes = sum(part.byte_count for part in scan.parts)
+            self.expected_bytes = min(self.expected_bytes, stored_bytes)
+        self._on_estimate()
+        await self.is_admitted.wait()
         await Transfer(scanners, [scan], self, is_compressed).send_rows()
-        self.is_complete = True
+        self.is_complete, self.expected_bytes = True, self.written_bytes
 
     def _close_files(self) -> None:
         for output in self._outputs:
@@ -80,7 +106,8 @@ class BucketSpools:
 
     def __init__(self, scanners: Scanners) -> None:
         self._scanners = scanners
-        self._spools: dict[bytes, BucketSpool] = {}
+        self._spools: dict[bytes, BucketSpool] = {}  # Oldest first
+        self._disk_timer: asyncio.TimerHandle | None = None
 
     @contextlib.contextmanager
     def open_spool(
@@ -89,7 +116,8 @@ class BucketSpools:
         """Yield the spool of `scan`, from which the body sends `buckets`."""
         key = encode((run_id, scan))
         if (spool := self._spools.get(key)) is None:
-            spool = self._spools[key] = BucketSpool(self._scanners, scan, is_compressed)
+            spool = BucketSpool(self._scanners, run_id, scan, is_compressed, self._admit_spools)
+            self._spools[key] = spool
         if spool.idle_timer is not None:
             spool.idle_timer.cancel()
         spool.user_count += 1
@@ -108,9 +136,47 @@ class BucketSpools:
         for key in list(self._spools):
             self._delete_spool(key)
 
+    def _admit_spools(self) -> None:
+        """Start the scans for which the disk has room, oldest first.
+
+        A run needs all its spools at once, so only its first on this node waits.
+        """
+        if self._disk_timer is not None:
+            self._disk_timer.cancel()
+        admitted = [spool for spool in self._spools.values() if spool.is_admitted.is_set()]
+        run_ids = {spool.run_id for spool in admitted}
+        free_bytes = shutil.disk_usage(self._scanners.spill_directory).free - DISK_RESERVE_BYTES
+        room_bytes = _DISK_SHARE * (free_bytes + sum(spool.written_bytes for spool in admitted))
+        room_bytes -= sum(max(spool.expected_bytes or 0, spool.written_bytes) for spool in admitted)
+        is_full = False
+        for spool in self._spools.values():
+            if spool.expected_bytes is None or spool.is_admitted.is_set():
+                continue
+            has_room = not is_full and spool.expected_bytes <= room_bytes
+            if has_room or not run_ids or spool.run_id in run_ids:
+                room_bytes -= spool.expected_bytes
+                run_ids.add(spool.run_id)
+                spool.is_admitted.set()
+            else:
+                is_full = True
+        if is_full:
+            self._delete_idle_spool()
+            loop = asyncio.get_running_loop()
+            self._disk_timer = loop.call_later(_DISK_CHECK_INTERVAL_SECONDS, self._admit_spools)
+
+    def _delete_idle_spool(self) -> None:
+        """Its run may be waiting at another owner, for the space of a run that is waiting here."""
+        deadline = asyncio.get_running_loop().time() - _CONTENDED_IDLE_TIMEOUT_SECONDS
+        for key, spool in reversed(self._spools.items()):
+            if not spool.user_count and spool.idle_timer and spool.released_at <= deadline:
+                spool.idle_timer.cancel()
+                self._delete_spool(key)
+                return
+
     def _release_spool(self, key: bytes, spool: BucketSpool) -> None:
         if spool.is_complete and spool.unsent_buckets and not spool.is_corrupt:
             loop = asyncio.get_running_loop()
+            spool.released_at = loop.time()
             spool.idle_timer = loop.call_later(_IDLE_TIMEOUT_SECONDS, self._delete_spool, key)
         else:  # So a revocation, which resets every stream, also stops the scan
             self._delete_spool(key)

@@ -76,6 +76,7 @@ class Scanners:
             self._create_bulk_worker, count, start_cpu_seconds=_START_CPU_SECONDS
         )
         self.bulk_slots = self._bulk_pool.slots
+        self.spill_directory = config.spill_directory
         self._member = member
         self._config = config
         self._spawner = spawner
