@@ -9,14 +9,15 @@ import os
 from collections.abc import Callable, Sequence
 from dataclasses import fields, replace
 from pathlib import Path
-from typing import Any, get_args
+from typing import Annotated, Any, Literal, get_args
 
 import click
+import msgspec
 import yaml
 
 from bench.process import prepare_process
 from bench.reference import host
-from bench.reference.check import check_pass
+from bench.reference.check import MissingResultsError, check_pass
 from bench.reference.comparison import compare_passes
 from bench.reference.dataset import Dataset, IdForm
 from bench.reference.driver import PASS_KINDS, Load
@@ -25,12 +26,14 @@ from bench.reference.local import Scenario, run_and_log_pass, run_scenario
 from bench.reference.measurements import MEASUREMENTS, CheckedPass
 from bench.reference.records import list_pass_paths, read_pass, read_usage
 from bench.reference.report import BANK_MBIT_S, summarize_pass, summarize_revocations
+from bench.reference.time_table import format_time_table
 from bench.reference.trino_replay import replay_passes
 from bench.reference.workload import select_templates
 from bench.report import Report, format_report
 from consentry.devtools.alliance import LocalAlliance
 
 Decorator = Callable[[Callable[..., Any]], Callable[..., Any]]
+_Stride = Annotated[int, msgspec.Meta(ge=0)]
 
 _path = click.Path(resolve_path=True, path_type=Path)
 
@@ -67,6 +70,13 @@ def _parse_node_faults(_context: click.Context, _option: click.Parameter, texts:
         return [host.NodeFault(node, kinds(kind), float(delay)) for node, kind, delay in triples]
     except ValueError:
         raise click.BadParameter("expected BANK/INDEX:KIND:SECONDS") from None
+
+
+def _parse_class_strides(_context: click.Context, _option: click.Parameter, text: str) -> Any:
+    try:
+        return msgspec.yaml.decode(text, type=dict[Literal["small", "medium", "large"], _Stride])
+    except msgspec.DecodeError as error:
+        raise click.BadParameter(str(error)) from None
 
 
 def _create_dataset_options(scale: float) -> Decorator:
@@ -167,6 +177,21 @@ _fault_options = _combine(
 )
 _report_options = _combine(
     click.option("--check-every", "stride", default=1, help="Check each Nth result; 0 for none."),
+    click.option(
+        "--check-class-every",
+        "class_strides",
+        default="{}",
+        callback=_parse_class_strides,
+        help="The same within size classes, as in '{medium: 3, large: 10}'.",
+    ),
+    click.option(
+        "--check-jobs",
+        "job_count",
+        type=click.IntRange(1),
+        default=1,
+        help="Expected results to compute at once. They share --threads.",
+    ),
+    click.option("--check-memory-mib", "memory_mib", type=int, help="DuckDB's limit, per job."),
     click.option("--by-analysis", "is_detailed", is_flag=True),
     click.option(
         "--show-held-out",
@@ -199,6 +224,7 @@ def main() -> None:
 @main.command("local")
 @_local_options
 @click.option("--round-trip-seconds", default=0.0, help="Added between members, by a proxy.")
+@click.option("--link-mbit-s", type=click.FloatRange(0.1), help="Limit what each node sends.")
 @_create_dataset_options(0.1)
 @_create_load_options("tuning")
 @_limit_options
@@ -224,7 +250,12 @@ def run_locally(
         limits=limits,
         nodes_per_bank=options.pop("nodes_per_bank"),
         fault_arguments=fault_arguments,
+        link_mbit_s=options.pop("link_mbit_s"),
     )
+    if scenario.link_mbit_s:
+        if load.round_trip_seconds:
+            raise click.UsageError("--link-mbit-s and --round-trip-seconds exclude each other")
+        options["bank_mbit_s"] = scenario.link_mbit_s * scenario.nodes_per_bank
     thread_count = options["thread_count"]
     with run_scenario(scenario, cache_directory, store_name, output, thread_count) as directory:
         _print_reports(directory, cache_directory, **options)
@@ -265,6 +296,9 @@ def _print_reports(
     cache_directory: Path,
     thread_count: int,
     stride: int = 1,
+    class_strides: dict[str, int] | None = None,
+    job_count: int = 1,
+    memory_mib: int | None = None,
     is_detailed: bool = False,
     shows_held_out: bool = False,
     is_json: bool = False,
@@ -282,7 +316,14 @@ def _print_reports(
     for path, record in records.items():
         if record.kind == "warm_up" and not record.violations:
             continue
-        verdict = check_pass(record, cache_directory, thread_count, stride) if stride else None
+        try:
+            verdict = check_pass(
+                record, cache_directory, thread_count, stride, class_strides, job_count, memory_mib
+            )
+        except MissingResultsError:
+            raise click.UsageError(
+                f"{path.with_suffix('.results')} does not exist; add it, or use --check-every 0"
+            ) from None
         report = summarize_pass(record, verdict, usage, is_detailed, bank_mbit_s, shows_held_out)
         checked.append((record, report))
         if baseline_directory and (baseline_path := baseline_directory / path.name).exists():
@@ -294,7 +335,10 @@ def _print_reports(
         elif baseline_directory:
             report["over_baseline"] = f"{baseline_path} does not exist"
         print_report({path.stem: report})
-        is_valid &= not (record.violations or (verdict and verdict.differences))
+        if record.kind in ("wave", "sustained") and not is_json:
+            table = format_time_table(record, usage, bank_mbit_s, shows_held_out)
+            click.echo(f"\n### Where the time goes: {path.stem}\n\n{table}\n")
+        is_valid &= not (record.violations or verdict.differences)
         is_valid &= not require_delivery or all(item.result for item in record.outcomes)
     if revocations := summarize_revocations(list(records.values())):
         print_report({"purpose_revocations": revocations})

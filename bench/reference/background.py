@@ -60,11 +60,12 @@ class Background:
 
     async def append_rows(self, duration_seconds: float) -> None:
         """Append single rows at the largest bank, one after another, at most one a second."""
-        bank, ends_at = self._clients.banks[0], time.monotonic() + duration_seconds
+        bank = self._clients.banks[0]
         first_hour = _FORWARD_HOURS_PER_PASS * self._record.appended_hours
         hours = range(first_hour + _ROW_APPEND_FIRST_HOUR, first_hour + _FORWARD_HOURS_PER_PASS)
         rows = await self._generate_rows(bank, hours, math.ceil(duration_seconds) + 1)
         admin = self._clients.get_client(bank, "admin")
+        ends_at = time.monotonic() + duration_seconds
         for index in cycle(range(rows.num_rows)):
             if (started_at := time.monotonic()) >= ends_at:
                 return

@@ -1,7 +1,13 @@
 """Compares a pass's results with those of one DuckDB process over all banks' files."""
 
 import hashlib
+import multiprocessing
 import time
+import uuid
+from collections import Counter
+from collections.abc import Mapping
+from concurrent.futures import ProcessPoolExecutor
+from functools import cache, partial
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +18,7 @@ from msgspec import Struct
 
 from bench.reference.dataset import TABLE_NAMES, Dataset, write_tables
 from bench.reference.records import OMITTED_RESULT, Outcome, Pass, decode_table, encode_table
+from bench.reference.workload import TEMPLATES
 from consentry.devtools.pooled import find_difference
 
 
@@ -24,7 +31,12 @@ class PooledTables:
     """All banks' tables after `appended_hours`. Results are cached beside the tables."""
 
     def __init__(
-        self, dataset: Dataset, cache_directory: Path, appended_hours: int, thread_count: int
+        self,
+        dataset: Dataset,
+        cache_directory: Path,
+        appended_hours: int,
+        thread_count: int,
+        memory_mib: int | None = None,
     ) -> None:
         self._dataset = dataset
         self._appended_hours = appended_hours
@@ -33,10 +45,13 @@ class PooledTables:
         # With one thread, DuckDB 2.0.1 deadlocks on a recursive query over Parquet.
         settings = {"threads": max(thread_count, 2), "async_threads": 0}
         self._connection = duckdb.connect(config=settings)
+        if memory_mib:
+            self._connection.execute(f"SET memory_limit = '{memory_mib}MiB'")
+        spill_directory = self._directory / f"spill-{uuid.uuid4().hex}"
         self._connection.execute(
             "SET parquet_metadata_cache = true; SET enable_progress_bar = false; "
             "SET TimeZone = 'UTC'; "
-            f"SET temp_directory = '{self._directory / 'spill'}'; CREATE SCHEMA alliance"
+            f"SET temp_directory = '{spill_directory}'; CREATE SCHEMA alliance"
         )
 
     def list_files(self, bank: str, table: str) -> list[Path]:
@@ -89,17 +104,62 @@ class Verdict(Struct):
     differences: list[str] = []
 
 
-def check_pass(record: Pass, cache_directory: Path, thread_count: int, stride: int = 1) -> Verdict:
-    """Check every `stride`-th outcome of `record`, if it was delivered."""
-    if any(outcome.result == OMITTED_RESULT for outcome in record.outcomes):
-        raise FileNotFoundError("a pass lacks its *.results file; add it, or use --check-every 0")
-    tables = PooledTables(record.dataset, cache_directory, record.appended_hours, thread_count)
+class MissingResultsError(Exception):
+    """The pass was read without the file of its results."""
+
+
+def select_outcomes(record: Pass, stride: int, class_strides: Mapping[str, int]) -> list[int]:
+    """Return the indexes of the delivered outcomes to check. A stride of 0 selects none.
+
+    The choice does not depend on the pass's length, so releases share their expected results.
+    """
+    indexes = []
+    class_counts: Counter[str] = Counter()
+    for index, outcome in enumerate(record.outcomes):
+        size_class = TEMPLATES[outcome.name].size_class
+        position = class_counts[size_class] if size_class in class_strides else index
+        class_counts[size_class] += 1
+        step = class_strides.get(size_class, stride)
+        if step and position % step == 0 and outcome.result is not None:
+            indexes.append(index)
+    return indexes
+
+
+def check_pass(
+    record: Pass,
+    cache_directory: Path,
+    thread_count: int,
+    stride: int = 1,
+    class_strides: Mapping[str, int] | None = None,
+    job_count: int = 1,
+    memory_mib: int | None = None,
+) -> Verdict:
+    """Check the outcomes of `select_outcomes`, in `job_count` processes of `memory_mib` each."""
     verdict = Verdict()
-    for index, outcome in list(enumerate(record.outcomes))[::stride]:
-        if outcome.result is not None:
-            expected = tables.get_expected(outcome)
-            verdict.cpu_seconds[index] = expected.cpu_seconds
-            actual = decode_table(outcome.result)
-            if difference := find_difference(actual, decode_table(expected.result)):
-                verdict.differences.append(f"{outcome.name} (outcome {index}): {difference}")
+    if not (indexes := select_outcomes(record, stride, class_strides or {})):
+        return verdict
+    outcomes = [record.outcomes[index] for index in indexes]
+    if any(outcome.result == OMITTED_RESULT for outcome in outcomes):
+        raise MissingResultsError
+    arguments = (record.dataset, cache_directory, record.appended_hours)
+    tables = PooledTables(*arguments, thread_count, memory_mib)
+    if job_count > 1:  # Processes, because the CPU time of each query is measured
+        context = multiprocessing.get_context("spawn")
+        job_arguments = (*arguments, thread_count // job_count, memory_mib)
+        with ProcessPoolExecutor(job_count, context) as executor:
+            longest_first = sorted(outcomes, key=lambda item: -item.released_bytes)
+            list(executor.map(partial(_cache_expected, job_arguments), longest_first))
+    for index, outcome in zip(indexes, outcomes, strict=True):
+        expected = tables.get_expected(outcome)
+        verdict.cpu_seconds[index] = expected.cpu_seconds
+        actual = decode_table(outcome.result or b"")
+        if difference := find_difference(actual, decode_table(expected.result)):
+            verdict.differences.append(f"{outcome.name} (outcome {index}): {difference}")
     return verdict
+
+
+_open_shared_tables = cache(PooledTables)
+
+
+def _cache_expected(arguments: tuple[Any, ...], outcome: Outcome) -> None:
+    _open_shared_tables(*arguments).get_expected(outcome)

@@ -14,7 +14,7 @@ from pathlib import Path
 import click
 
 from bench.process import run_unless_terminated
-from bench.reference import host
+from bench.reference import host, link_limits
 from bench.reference.dataset import Dataset
 from bench.reference.delay_proxy import DelayProxy
 from bench.reference.driver import Load, run_pass
@@ -37,6 +37,11 @@ class Scenario:
     limits: dict[str, int] | None = None  # Default: `host.create_limits(dataset)`
     nodes_per_bank: int = 5
     fault_arguments: Sequence[str] = _NO_FAULTS  # Of `observe`
+    link_mbit_s: float | None = None  # Of each node
+
+    @property
+    def host_name(self) -> str:
+        return link_limits.NODE_ADDRESS if self.link_mbit_s else LOCAL_HOST
 
 
 @contextmanager
@@ -56,12 +61,15 @@ def run_scenario(
         os.environ["TMPDIR"] = tempfile.tempdir = temporary_name
         output = output or Path(temporary_name, "output")
         (output / "logs").mkdir(parents=True, exist_ok=True)
+        if scenario.link_mbit_s:
+            link_limits.add_node_address()
+            store_name += "-remote"  # A store holds the nodes' addresses.
         store = cache_directory / dataset.name / f"store-{nodes_per_bank}-{store_name}"
-        _create_store(store, dataset, nodes_per_bank, threads)
+        _create_store(store, scenario, threads)
         directory = Path(temporary_name, "alliance")
         log_progress(f"Starting {dataset.bank_count * nodes_per_bank} nodes in {directory}")
         host.restore_store(
-            store, directory, LOCAL_HOST, scenario.limits or host.create_limits(dataset)
+            store, directory, scenario.host_name, scenario.limits or host.create_limits(dataset)
         )
         _run_passes(scenario, directory, output)
         for path in directory.glob("nodes/*/*/node.log"):
@@ -95,7 +103,7 @@ def _enter_namespace() -> None:
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
-def _create_store(store: Path, dataset: Dataset, nodes_per_bank: int, threads: int) -> None:
+def _create_store(store: Path, scenario: Scenario, threads: int) -> None:
     store.parent.mkdir(parents=True, exist_ok=True)
     with open(f"{store}.lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
@@ -103,9 +111,10 @@ def _create_store(store: Path, dataset: Dataset, nodes_per_bank: int, threads: i
             log_progress(f"Generating and loading the tables, once, into {store}")
             directory = Path(f"{store}.partial")
             shutil.rmtree(directory, ignore_errors=True)
-            host.prepare(directory, dataset, nodes_per_bank, ())
+            hosts = [scenario.host_name] * scenario.nodes_per_bank if scenario.link_mbit_s else []
+            host.prepare(directory, scenario.dataset, scenario.nodes_per_bank, hosts)
             with LocalAlliance(directory):
-                host.load_tables(directory, LOCAL_HOST, store.parents[1], threads)
+                host.load_tables(directory, scenario.host_name, store.parents[1], threads)
             host.save_store(directory, store)
 
 
@@ -113,8 +122,10 @@ def _run_passes(scenario: Scenario, directory: Path, output: Path) -> None:
     with ExitStack() as stack:
         has_delay = any(load.round_trip_seconds for _, load in scenario.passes)
         proxy = stack.enter_context(DelayProxy(directory)) if has_delay else None
-        stack.enter_context(LocalAlliance(directory))
-        host.start_nodes(directory, LOCAL_HOST)
+        alliance = stack.enter_context(LocalAlliance(directory))
+        host.start_nodes(directory, scenario.host_name)
+        if scenario.link_mbit_s:
+            link_limits.limit_links(alliance.nodes, scenario.link_mbit_s)
         for number, (kind, load) in enumerate(scenario.passes, 1):
             if proxy:
                 proxy.round_trip_seconds = load.round_trip_seconds

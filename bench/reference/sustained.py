@@ -35,8 +35,18 @@ def connect_releases(record: Pass) -> duckdb.DuckDBPyConnection:
     return connection
 
 
+def count_largest_bank_bytes(record: Pass, end_seconds: float) -> float:
+    """Count up to the offset `end_seconds`, with each stream spread evenly over its time."""
+    sql = """
+        SELECT sum(bytes * least(1, ($end - start_ms) / greatest(end_ms - start_ms, 1)))
+        FROM releases WHERE owner = $bank AND start_ms < $end AND outcome >= 0"""
+    parameters = {"end": 1000 * end_seconds, "bank": record.dataset.banks[0]}
+    [(byte_count,)] = connect_releases(record).execute(sql, parameters).fetchall()
+    return byte_count or 0.0
+
+
 def summarize_throughput(record: Pass) -> Report:
-    """Rates are within the duration. A stream's bytes count as spread evenly over its time."""
+    """Rates are within the duration."""
     if not (duration := record.duration_seconds):
         return {}
     delivered = Counter(
@@ -44,19 +54,10 @@ def summarize_throughput(record: Pass) -> Report:
         for item in record.outcomes
         if item.offset_seconds + item.seconds <= duration
     )
-    [(byte_count,)] = (
-        connect_releases(record)
-        .execute(
-            "SELECT sum(bytes * least(1, ($end - start_ms) / greatest(end_ms - start_ms, 1))) "
-            "FROM releases WHERE owner = $bank AND start_ms < $end AND outcome >= 0",
-            {"end": 1000 * duration, "bank": record.dataset.banks[0]},
-        )
-        .fetchall()
-    )
     return {
         "analyses_per_second": delivered.total() / duration,
         **{f"{name}_per_second": delivered[name] / duration for name in CLASS_COUNTS},
-        "largest_bank_mb_per_second": (byte_count or 0) / 1e6 / duration,
+        "largest_bank_mb_per_second": count_largest_bank_bytes(record, duration) / 1e6 / duration,
         "started": len(record.outcomes),
         "undelivered": sum(item.result is None for item in record.outcomes),
         "drain_seconds": record.wall_seconds - duration,
@@ -89,10 +90,10 @@ def summarize_repetitions(record: Pass, usage: Sequence[Sequence[UsageSample]]) 
     moves = [event for event in events if event.message.startswith(_MOVE_PREFIX)]
     report["task_moves"] = sum(event.run_id in run_ids for event in moves)
     report["task_moves_of_revoked_runs"] = len(moves) - report["task_moves"]
-    messages = Counter(re.sub(r"\w*\d\w*", "N", event.message) for event in events)
-    return {
-        "counts": report,
-        "log_messages": {
-            text: {"count": count} for text, count in messages.most_common(_CAUSE_COUNT_MAX)
-        },
-    }
+    messages = Counter(
+        re.sub(r"\w*\d\w*", "N", event.message)
+        for event in events
+        if event.run_id is None or event.run_id in run_ids
+    )
+    frequent = {text: {"count": count} for text, count in messages.most_common(_CAUSE_COUNT_MAX)}
+    return {"counts": report, **({"log_messages": frequent} if frequent else {})}

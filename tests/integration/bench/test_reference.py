@@ -28,6 +28,7 @@ from bench.reference.records import (
     read_pass,
 )
 from bench.reference.report import summarize_pass, summarize_revocations
+from bench.reference.time_table import format_time_table
 from bench.reference.workload import MIXED_TEMPLATES, Workload, select_templates
 from consentry.devtools.alliance import LocalAlliance
 from consentry.devtools.layout import LOCAL_HOST
@@ -141,6 +142,24 @@ def test_revocation_pass_revokes_new_analyses_in_each_round(directory):
     summary = summarize_revocations([record, record])
     assert (summary["count"], record.violations) == (6, [])
     assert summary["p99_seconds"] == max(record.background_seconds["purpose_revocation"]) < math.inf
+
+
+def test_sustained_pass_replaces_each_analysis_beside_appends_and_revocations(directory):
+    load = Load(templates=select_templates(["card_testing"]), wave_size=3, duration_seconds=2)
+
+    record = record_pass(directory, "sustained", load)
+
+    verdict = check_pass(record, directory, 2, job_count=2, memory_mib=500)
+    assert (len(verdict.cpu_seconds), verdict.differences) == (len(record.outcomes), [])
+    periods = [(o.offset_seconds, o.offset_seconds + o.seconds) for o in record.outcomes]
+    assert max(sum(start <= at < end for start, end in periods) for at, _ in periods) <= 3
+    assert all(end > 1 or any(start >= end for start, _ in periods) for _, end in periods)
+    assert len(record.background_seconds["revocation"]) == 3
+    assert max(record.background_seconds["one_row_append"]) < math.inf
+    releases = decode_table(record.releases).to_pylist()
+    assert len({(row["stream"], row["fragment"]) for row in releases}) == len(releases)
+    assert all(outcome.release_count for outcome in record.outcomes)
+    assert "Runs whose rows left twice" in format_time_table(record, [], 1000)
 
 
 def start_drive(directory, *arguments):
