@@ -33,7 +33,10 @@ def get_heartbeat_seconds(age_seconds: float) -> float:
 class StreamStatus(asyncio.Event):
     """Set while a stream is stalled."""
 
-    is_receiving = False  # It has a connection, and neither rows nor a heartbeat are overdue
+    def __init__(self) -> None:
+        super().__init__()
+        self.is_receiving = False  # It is connected, and neither rows nor a heartbeat are overdue
+        self.has_rows = asyncio.Event()
 
 
 class PathHealth(Generic[PathT]):
@@ -109,8 +112,10 @@ class StallDetector(Generic[PathT]):
         self._status.is_receiving = True
         self.restart_timeout()
 
-    def record_progress(self) -> None:
+    def record_progress(self, staged_bytes: int = 0) -> None:
         self._status.is_receiving = True
+        if staged_bytes:
+            self._status.has_rows.set()
         now = self._loop.time()
         self._paths.record_progress(self._path, self._silence_seconds, now)
         self._progress_time, self._silence_seconds = now, 0.0

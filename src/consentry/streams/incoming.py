@@ -102,7 +102,7 @@ class _PullMonitor:
         if silence_seconds:
             self._detector.record_silence(silence_seconds)
         else:
-            self._detector.record_progress()
+            self._detector.record_progress(staged_bytes)
 
 
 class StreamClient:

@@ -62,12 +62,12 @@ async def pull_from_replicas(
 
     With `is_spooled`, the first of `nodes` has the rows ready, and any other would have to scan a
     whole part range. It is then always asked first, and a late ping does not count against it.
-    Once `lagging` is set, the second node starts even if the first makes progress, within the
-    hedge budget.
+    If the first node has sent no row when `lagging` is set, the second starts too, within the hedge
+    budget. Only the one that sends rows first then continues, so that they leave the member once.
     """
     transport, member = resources.transport, nodes[0].member
     stalls = {node: StreamStatus() for node in nodes}
-    has_stalled, has_majority_stalled = asyncio.Event(), asyncio.Event()
+    has_stalled, has_majority_stalled, has_lagged = (asyncio.Event() for _ in range(3))
     running_nodes, loop = set[NodeId](), asyncio.get_running_loop()
     early_deadline = loop.time() + _EARLY_STALL_SECONDS
 
@@ -76,16 +76,35 @@ async def pull_from_replicas(
         stalls[node].is_receiving = False
         running_nodes.add(node)
         try:
+            if lagging is not None and node in ranked[:2] and len(ranked) > 1:
+                other = stalls[ranked[node == ranked[0]]]
+                pulling = asyncio.ensure_future(pull(node, stalls[node]))
+                race: list[Awaitable[object]] = [pulling, wait_until_overtaken(node, other)]
+                await wait_for_first(race)
+                if pulling.done() and not pulling.cancelled():
+                    return pulling.result()
+                await other.wait()
             return await pull(node, stalls[node])
+        except BaseException:
+            stalls[node].set()
+            raise
         finally:
             running_nodes.discard(node)
-            stalls[node].set()
+
+    async def wait_until_overtaken(node: NodeId, other: StreamStatus) -> None:
+        await has_lagged.wait()
+        await other.has_rows.wait()
+        if node == ranked[0] and stalls[node].has_rows.is_set():  # Both began at once.
+            await asyncio.Future()
 
     async def wait_until_stalled(node: NodeId) -> None:
         events = [stalls[node], lagging] if lagging and node == ranked[0] else [stalls[node]]
         await wait_for_first([event.wait() for event in events])
-        if not (stalls[node].is_set() or transport.hedge_budget.take_token()):
-            await stalls[node].wait()
+        if not stalls[node].is_set():
+            if not stalls[node].has_rows.is_set() and transport.hedge_budget.take_token():
+                has_lagged.set()
+            else:
+                await stalls[node].wait()
         has_stalled.set()
         stalled_count = sum(stalls[item].is_set() for item in running_nodes)
         if 2 * stalled_count > len(nodes) and loop.time() < early_deadline:
