@@ -20,15 +20,20 @@ PHASE_REASONS: dict[Phase, WaitReason] = {
     "compute": "computation",
     "store": "computation",
 }
+_QUOTA_TEXT = "is at its quota of"
 # A failed connection has only a text, which is partly OpenSSL's.
 _TEXT_REASONS: dict[str, WaitReason] = {
-    "is at its quota of": "quota",
+    _QUOTA_TEXT: "quota",
     "protocol version": "version",
     "not in the roster": "roster",
     "unknown ca": "roster",
     "unrecognized name": "roster",
     "certificate verify failed": "roster",
 }
+
+
+def is_quota_error(error: Exception) -> bool:
+    return _QUOTA_TEXT in str(error)
 
 
 def get_wait_reason(error: Exception) -> WaitReason:

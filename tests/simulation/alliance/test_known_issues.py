@@ -1,7 +1,6 @@
-"""Expected failures: load that counts as a fault, work that nothing ends, and false statuses."""
+"""Expected failures: limits that block other work, and false statuses."""
 
 import asyncio
-from collections import Counter
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -14,12 +13,9 @@ from consentry.consent.rollback.witnessed_revocations import LIST_COUNT
 from consentry.model.errors import ConflictError
 from consentry.runs import coordination
 from consentry.runs.listing import ListReceivedRuns
-from consentry.runtime import priority
 from tests.simulation.alliance.test_escrow_work import finish_run
 from tests.simulation.alliance.test_limits import submit_burst
-from tests.simulation.alliance.test_stages import slow_tasks, wait_until
 from tests.support.simulator.alliance.consents import create_policy
-from tests.support.simulator.alliance.engine import FakeWorkspace
 from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
 from tests.support.simulator.alliance.users import ANALYST, OFFICER, Analyst
 from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
@@ -50,80 +46,6 @@ async def submit_runs(workload, run_count, **fields):
     for analyst in analysts:
         await analyst.submit(workload.create_draft(**fields))
     return analysts
-
-
-@expect_failure("a full memory queue counts as a failed node")
-def test_concurrent_staged_runs_release_each_row_once(monkeypatch):
-    run_count = 6
-
-    async def count_releases():
-        async with start_workload(0, [ESCROW], has_stages=True) as workload:
-            analysts = await submit_runs(workload, run_count)
-            await asyncio.gather(*(workload.follow_run(analyst, 0) for analyst in analysts))
-            shares = Counter()
-            for item, count in workload.world.released_slices.items():
-                shares[item.path] += count / item.hash_share[2]
-            return max(shares.values())
-
-    slow_tasks(monkeypatch, 1)
-    monkeypatch.setattr(priority, "_QUEUE_SIZE_PER_REQUESTER", 4)
-    assert run_scenario(count_releases()) == pytest.approx(run_count)
-
-
-@expect_failure("only a refusal stops the attempts of a run")
-def test_superseded_attempt_ends_once_its_run_is_ready(monkeypatch):
-    compute, attempts = FakeWorkspace.compute, []
-
-    async def delay_first_computation(workspace, job):
-        attempts.append((workspace.machine, asyncio.current_task()))
-        if len(attempts) == 1:
-            await asyncio.sleep(900)
-        return await compute(workspace, job)
-
-    async def count_running_attempts():
-        async with start_workload(0, [ESCROW]) as workload:
-            network, run = workload.world.network, workload.start(finish_run(workload))
-            await wait_until(lambda: attempts)
-            [(machine, _)] = attempts
-            network.cut_links = list_links(machine)
-            machine.pause()
-            await run
-            network.cut_links = set()
-            machine.resume()
-            await asyncio.sleep(600)
-            return sum(not task.done() for _, task in attempts)
-
-    monkeypatch.setattr(FakeWorkspace, "compute", delay_first_computation)
-    assert run_scenario(count_running_attempts()) == 0
-
-
-@expect_failure("a cancellation is sent once, from memory")
-def test_cancelled_job_ends_although_the_requester_restarts(monkeypatch):
-    job_tasks = []
-
-    async def compute_endlessly(workspace, job):
-        job_tasks.append(asyncio.current_task())
-        await asyncio.Event().wait()
-
-    async def count_running_jobs():
-        async with start_workload(0) as workload:
-            world = workload.world
-            [gateway], [escrow] = map(world.list_machines, (REQUESTER, ESCROW))
-            [analyst] = await submit_runs(workload, 1)
-            await wait_until(lambda: job_tasks)
-            world.network.cut_links = {(gateway.node, escrow.node), (escrow.node, gateway.node)}
-            await analyst.cancel()
-            gateway.crash()
-            await asyncio.sleep(1)
-            world.network.cut_links = set()
-            await world.boot_all()
-            await asyncio.sleep(600)
-            running_count = sum(not task.done() for task in job_tasks)
-            await workload.officers[OWNERS[0]].revoke(SCOPE)
-            return running_count
-
-    monkeypatch.setattr(FakeWorkspace, "compute", compute_endlessly)
-    assert run_scenario(count_running_jobs()) == 0
 
 
 @expect_failure("a run counts as running before its escrow has answered")

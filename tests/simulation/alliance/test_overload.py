@@ -2,6 +2,8 @@
 
 import asyncio
 from collections import Counter
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -11,9 +13,12 @@ from consentry.escrow.stages.messages import JoinRun, RenewSession, RunTask
 from consentry.escrow.stages.session import Session
 from consentry.escrow.stages.shuffle_blocks import ShuffleBlockStore
 from consentry.model.errors import OverloadedError
+from consentry.runtime import priority
 from tests.simulation.alliance.test_escrow_work import finish_run
+from tests.simulation.alliance.test_known_issues import submit_runs
 from tests.simulation.alliance.test_stages import slow_tasks, wait_until
 from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.streams import Stream
 from tests.support.simulator.alliance.workload import ESCROW, OWNERS
 from tests.support.simulator.runner import run_simulation
 
@@ -61,6 +66,21 @@ def refuse_calls(owner_class, name):
     return inject_overload
 
 
+def refuse_releases(world, monkeypatch):
+    """Every replica of an owner refuses the first 10 s of requests for buckets."""
+    serve, start_times = Stream._serve, {}
+
+    async def refuse_stream(stream, engine):
+        if stream.is_disclosure:
+            start_time = start_times.setdefault(stream.sender.node.member, world.loop.now)
+            if world.loop.now < start_time + 10:
+                handler = AsyncMock(side_effect=OverloadedError("the node is sending 2048 streams"))
+                engine = SimpleNamespace(handler=handler, streams=engine.streams)
+        await serve(stream, engine)
+
+    monkeypatch.setattr(Stream, "_serve", refuse_stream)
+
+
 def reset_shuffle_streams(world, monkeypatch):
     send_blocks, counts = ShuffleBlockStore.send_blocks, Counter()
 
@@ -81,6 +101,7 @@ LOADS = {
     "reset_executions": reset_connections(ExecuteRun, 2.0),
     "reset_shuffles": reset_shuffle_streams,
     "full_memory_queue": refuse_calls(Session, "_run_stage"),
+    "full_owner_queues": refuse_releases,
     "full_shuffle_queue": refuse_calls(ShuffleBlockStore, "send_blocks"),
 }
 
@@ -133,3 +154,20 @@ def test_failed_worker_is_evicted_in_time(fault, seconds_max, monkeypatch, caplo
             assert (await run).state == "ready"
 
     run_simulation(run_scenario())
+
+
+def test_concurrent_staged_runs_release_each_row_once(monkeypatch):
+    run_count = 6
+
+    async def count_releases():
+        async with start_workload(0, [ESCROW], has_stages=True) as workload:
+            analysts = await submit_runs(workload, run_count)
+            await asyncio.gather(*(workload.follow_run(analyst, 0) for analyst in analysts))
+            shares = Counter()
+            for item, count in workload.world.released_slices.items():
+                shares[item.path] += count / item.hash_share[2]
+            return max(shares.values())
+
+    slow_tasks(monkeypatch, 1)
+    monkeypatch.setattr(priority, "_QUEUE_SIZE_PER_REQUESTER", 4)
+    assert run_simulation(count_releases()) == pytest.approx(run_count)

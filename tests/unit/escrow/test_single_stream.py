@@ -1,6 +1,7 @@
 """A stream that only one node can send is watched too."""
 
 import asyncio
+from random import Random
 from types import SimpleNamespace
 
 import pytest
@@ -14,6 +15,7 @@ from tests.support.simulator.runner import run_simulation
 RESOURCES = SimpleNamespace(
     transport=SimpleNamespace(hedge_budget=HedgeBudget(), is_suspected=lambda node: False),
     engine=SimpleNamespace(is_path_stalled=lambda node: False),
+    environment=SimpleNamespace(random=Random(0)),
 )
 
 

@@ -5,11 +5,12 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import NoReturn, TypeVar
 
 from consentry.consent.resources.data import EngineResources
-from consentry.model.errors import UnavailableError
+from consentry.escrow.waits import is_quota_error
+from consentry.model.errors import OverloadedError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.runtime.overload import LASTING_SILENCE_SECONDS
 from consentry.runtime.stalls import StreamStatus
-from consentry.runtime.tasks import gather_or_cancel, wait_for_first
+from consentry.runtime.tasks import Backoff, gather_or_cancel, wait_for_first
 from consentry.transport.hedging import hedge, wait_until_unreachable
 
 ResultT = TypeVar("ResultT")
@@ -20,6 +21,7 @@ _TOTAL_STALL_SECONDS_MAX = 5.0
 _EARLY_STALL_SECONDS = 3.5
 _SPOOL_SILENCE_SECONDS = 1.5
 _LAG_SECONDS, _LAG_SHARE = 1.0, 0.1
+_OVERLOAD_RETRY_COUNT_MAX = 400  # About five minutes. The attempt then returns its permits.
 
 
 class StreamStalledError(UnavailableError):
@@ -58,7 +60,7 @@ async def pull_from_replicas(
 
     `pull` passes its event to `Workspace.pull`. Each call is a request of its own, which the sender
     checks and logs. Raises `UnavailableError` once all of `nodes` have failed or stalled, or most
-    have stalled early.
+    have stalled early. If they are overloaded, they are asked again.
 
     With `is_spooled`, the first of `nodes` has the rows ready, and any other would have to scan a
     whole part range. It is then always asked first, and a late ping does not count against it.
@@ -128,15 +130,26 @@ async def pull_from_replicas(
 
     ranked = nodes if is_spooled else _rank_nodes(resources, nodes, offset)
     silence_seconds = _SPOOL_SILENCE_SECONDS if is_spooled else LASTING_SILENCE_SECONDS
-    pulling = hedge(
-        transport,
-        ranked,
-        pull_from_node,
-        wait_until_stalled,
-        silence_seconds,
-        lambda node: stalls[node].is_receiving,  # A full link delays pongs more than heartbeats.
-    )
-    return await wait_for_first([pulling, watch_member()])
+    backoff, retry_count = Backoff(resources.environment.random), _OVERLOAD_RETRY_COUNT_MAX
+    while True:
+        pulling = hedge(
+            transport,
+            ranked,
+            pull_from_node,
+            wait_until_stalled,
+            silence_seconds,
+            lambda node: stalls[node].is_receiving,  # A full link delays pongs more than rows.
+        )
+        try:
+            return await wait_for_first([pulling, watch_member()])
+        except OverloadedError as error:
+            # The driver counts the attempts that release rows, and waits for a quota.
+            has_rows = any(status.has_rows.is_set() for status in stalls.values())
+            if has_rows or is_quota_error(error) or not (retry_count := retry_count - 1):
+                raise
+        for event in (has_stalled, has_majority_stalled, *stalls.values()):
+            event.clear()
+        await backoff.sleep()
 
 
 def _rank_nodes(resources: EngineResources, nodes: Sequence[NodeId], offset: int) -> list[NodeId]:

@@ -1,0 +1,65 @@
+"""No attempt outlives its run, even if every message about the run's end is lost."""
+
+import asyncio
+
+from tests.simulation.alliance.test_escrow_work import finish_run
+from tests.simulation.alliance.test_known_issues import list_links, submit_runs
+from tests.simulation.alliance.test_stages import wait_until
+from tests.support.simulator.alliance.engine import FakeWorkspace
+from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
+from tests.support.simulator.alliance.workload import ESCROW, OWNERS, REQUESTER
+from tests.support.simulator.runner import run_simulation
+
+
+def test_superseded_attempt_ends_once_its_run_is_ready(monkeypatch):
+    compute, attempts = FakeWorkspace.compute, []
+
+    async def delay_first_computation(workspace, job):
+        attempts.append((workspace.machine, asyncio.current_task()))
+        if len(attempts) == 1:
+            await asyncio.sleep(900)
+        return await compute(workspace, job)
+
+    async def count_running_attempts():
+        async with start_workload(0, [ESCROW]) as workload:
+            network, run = workload.world.network, workload.start(finish_run(workload))
+            await wait_until(lambda: attempts)
+            [(machine, _)] = attempts
+            network.cut_links = list_links(machine)
+            machine.pause()
+            await run
+            network.cut_links = set()
+            machine.resume()
+            await asyncio.sleep(30)
+            return sum(not task.done() for _, task in attempts)
+
+    monkeypatch.setattr(FakeWorkspace, "compute", delay_first_computation)
+    assert run_simulation(count_running_attempts()) == 0
+
+
+def test_cancelled_job_ends_although_the_requester_restarts(monkeypatch):
+    job_tasks = []
+
+    async def compute_endlessly(workspace, job):
+        job_tasks.append(asyncio.current_task())
+        await asyncio.Event().wait()
+
+    async def count_running_jobs():
+        async with start_workload(0) as workload:
+            world = workload.world
+            [gateway], [escrow] = map(world.list_machines, (REQUESTER, ESCROW))
+            [analyst] = await submit_runs(workload, 1)
+            await wait_until(lambda: job_tasks)
+            world.network.cut_links = {(gateway.node, escrow.node), (escrow.node, gateway.node)}
+            await analyst.cancel()
+            gateway.crash()
+            await asyncio.sleep(1)
+            world.network.cut_links = set()
+            await world.boot_all()
+            await asyncio.sleep(30)
+            running_count = sum(not task.done() for task in job_tasks)
+            await workload.officers[OWNERS[0]].revoke(SCOPE)
+            return running_count
+
+    monkeypatch.setattr(FakeWorkspace, "compute", compute_endlessly)
+    assert run_simulation(count_running_jobs()) == 0
