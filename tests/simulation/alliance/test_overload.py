@@ -98,6 +98,7 @@ LOADS = {
     "queued_renewals": delay_requests(RenewSession, RunTask),
     "queued_heartbeats": delay_requests(ReportAttempts),
     "reset_joins": reset_connections(JoinRun, 0.0),
+    "reset_renewals": reset_connections(RenewSession, 0.0),
     "reset_executions": reset_connections(ExecuteRun, 2.0),
     "reset_shuffles": reset_shuffle_streams,
     "full_memory_queue": refuse_calls(Session, "_run_stage"),

@@ -77,7 +77,7 @@ class Session:
         self._fetch_slots = asyncio.Semaphore(_FETCHING_TASK_COUNT)
         self._queue_slots = asyncio.Semaphore(_QUEUED_TASK_COUNT)
         self._computations = TaskIndex[TaskOutput](self._tasks)
-        self._stage_outputs: dict[Hashable, TaskOutput] = {}
+        self._output_ids: dict[Hashable, str] = {}  # Of finished tasks
         self.store = ShuffleBlockStore(resources, location, execution.workspace, self._tasks)
 
     async def close(self) -> None:
@@ -93,8 +93,9 @@ class Session:
         }
         # The successor of a coordinating node asks for tasks that were running when it joined.
         key = task.name, task.buckets, compute_digest(sorted(execution_ids.items()))
-        if key in self._stage_outputs:
-            return self._stage_outputs[key]
+        # After a lost reply, the task is requested again. A deleted bucket is loaded again.
+        if (output := self.store.outputs.get(self._output_ids.get(key, ""))) is not None:
+            return output
         computation = self._computations.ensure_task(
             key, lambda: self._compute_output(task, key, execution_ids)
         )
@@ -165,10 +166,8 @@ class Session:
             (),
             step_pieces,
         )
-        output = self.store.add_output(output, parts)
-        if stage is not None:  # Unlike a fragment's bucket, it is never deleted
-            self._stage_outputs[key] = output
-        return output
+        self._output_ids[key] = output_id
+        return self.store.add_output(output, parts)
 
     async def _load_bucket(self, task: Task) -> ShuffleBlockParts:
         parts = defaultdict(list)
