@@ -139,6 +139,7 @@ def _check_result(result: int) -> None:
 
 
 def _forward_packets(hosts: dict[int, Host], options: NetworkOptions, pipe: Connection) -> None:
+    os.nice(-20)  # A switch does not compete with the hosts for their cores.
     devices = {socket.inet_aton(host.address): device for device, host in hosts.items()}
     queues = {
         (host.address, direction): _Queue(host.megabits_per_second * 125_000, options.queue_seconds)

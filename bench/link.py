@@ -208,7 +208,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="is created, and deleted afterwards")
     for item in [*fields(LinkScenario), *fields(NetworkOptions)]:
-        parser.add_argument(f"--{item.name.replace('_', '-')}", type=item.type, default=item.default)  # type: ignore[arg-type]
+        parser.add_argument(
+            f"--{item.name.replace('_', '-')}", type=item.type, default=item.default
+        )  # type: ignore[arg-type]
     values = vars(parser.parse_args())
     scenario = LinkScenario(**{item.name: values[item.name] for item in fields(LinkScenario)})
     options = NetworkOptions(**{item.name: values[item.name] for item in fields(NetworkOptions)})

@@ -11,7 +11,7 @@ import asyncio
 import os
 import struct
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Protocol, cast
 
@@ -89,6 +89,10 @@ class StreamDigest:
     def __init__(self) -> None:
         self.row_count = 0
         self.hasher = blake3()
+
+
+# Takes a byte count and whether a segment has begun. Returns how many bytes may be written now.
+ByteAcquirer = Callable[[int, bool], Awaitable[int]]
 
 
 class SegmentSink(Protocol):
@@ -178,19 +182,27 @@ class DataConnection(asyncio.BufferedProtocol):
         body = msgspec.msgpack.encode(message)
         self._output += _SIZE.pack(len(body)) + body
 
-    async def queue_segment(self, input_index: int, segment: Segment, data: memoryview) -> None:
+    async def queue_segment(
+        self, input_index: int, segment: Segment, data: memoryview, acquire_bytes: ByteAcquirer
+    ) -> None:
         """Small segments are joined, so that a small stream takes one system call."""
         self.digest.row_count += segment.row_count
         self.digest.hasher.update(data)
+        byte_count = await self._wait_for_write(len(data), acquire_bytes)
         self.queue_message(SegmentHeader(input_index, segment))
-        if len(self._output) + len(data) <= _QUEUE_BYTES:
+        if byte_count == len(data) and len(self._output) + byte_count <= _QUEUE_BYTES:
             self._output += data
             return
         self._is_inside_segment = True
-        for offset in range(0, len(data), _WRITE_BYTES):
-            await self._wait_until(lambda: self._is_writable and not self.transport.is_closing())
-            self._flush(data[offset : offset + _WRITE_BYTES])
+        self._flush(data[:byte_count])
+        while data := data[byte_count:]:
+            byte_count = await self._wait_for_write(len(data), acquire_bytes)
+            self._flush(data[:byte_count])
         self._is_inside_segment = False
+
+    async def _wait_for_write(self, byte_count: int, acquire_bytes: ByteAcquirer) -> int:
+        await self._wait_until(lambda: self._is_writable and not self.transport.is_closing())
+        return await acquire_bytes(min(byte_count, _WRITE_BYTES), self._is_inside_segment)
 
     def _flush(self, *buffers: memoryview) -> None:
         output, self._output = self._output, bytearray()

@@ -5,7 +5,9 @@ import errno
 import ipaddress
 import os
 import socket
+import struct
 from collections.abc import Iterable
+from typing import NamedTuple
 
 from consentry.transport.addresses import split_address
 from consentry.transport.tls import set_abortive_close
@@ -17,17 +19,42 @@ HANDSHAKE_TIMEOUT_SECONDS = 15.0
 _UNSENT_BYTES_MAX = 1 << 20
 _UNSPECIFIED_ADDRESS = bytes(16)  # A `sockaddr` with the family AF_UNSPEC
 _libc = ctypes.CDLL(None, use_errno=True)
+# Of `struct tcp_info`: tcpi_unacked, tcpi_rtt, tcpi_bytes_acked, tcpi_notsent_bytes, tcpi_min_rtt
+_TCP_INFO = struct.Struct("=24xI40xI48xQ16xII")
+
+
+class TcpStatistics(NamedTuple):
+    acknowledged_bytes: int
+    has_pending_bytes: bool  # Unsent or unacknowledged
+    round_trip_seconds: float
+    round_trip_seconds_min: float
 
 
 def configure_socket(tcp_socket: socket.socket) -> None:
     tcp_socket.setblocking(False)
     set_abortive_close(tcp_socket)
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-    tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_BYTES_MAX)
+    limit_unsent_bytes(tcp_socket, _UNSENT_BYTES_MAX)
     tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, STALL_TIMEOUT_SECONDS // 2)
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 5)
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, STALL_TIMEOUT_SECONDS * 1000)
+
+
+def limit_unsent_bytes(tcp_socket: socket.socket, byte_count: int) -> None:
+    """Does nothing if `tcp_socket` is closed."""
+    if tcp_socket.fileno() >= 0:
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, byte_count)
+
+
+def read_tcp_statistics(tcp_socket: socket.socket) -> TcpStatistics | None:
+    """Return None if `tcp_socket` is closed."""
+    if tcp_socket.fileno() < 0:
+        return None
+    data = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    packet_count, round_trip, acknowledged_bytes, unsent_bytes, minimum = _TCP_INFO.unpack(data)
+    has_pending_bytes = bool(packet_count or unsent_bytes)
+    return TcpStatistics(acknowledged_bytes, has_pending_bytes, round_trip / 1e6, minimum / 1e6)
 
 
 def reset_connection(tcp_socket: socket.socket) -> None:

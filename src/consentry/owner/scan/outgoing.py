@@ -162,13 +162,13 @@ class Stream:
             raise
         await self._end_stream("streams.sender:send_trailer", (), keys)
 
-    def _write_batch(self, items: Sequence[OutgoingSegment]) -> asyncio.Future[None]:
+    def _write_batch(self, items: Sequence[OutgoingSegment], rank: float) -> asyncio.Future[None]:
         if self.finished.done() or any(item.file.closed for item in items):
             raise UnavailableError("the stream was aborted")
         # Counted before they are written, so after a reset the count is an upper bound.
         for item in items:
             self._byte_counts[item.input_index] += item.segment.byte_count
-        arguments = (self._connection.index, items)
+        arguments = (self._connection.index, items, rank)
         return self._worker.call("streams.sender:send_segments", arguments, None)
 
     async def _end_stream(self, function: str, *arguments: object) -> None:
@@ -249,9 +249,10 @@ class StreamServer:
         try:
             configure_socket(tcp_socket)
             connection.is_remote = is_remote(tcp_socket)
+            remote_host = tcp_socket.getpeername()[0] if connection.is_remote else None
             worker = await asyncio.shield(sender.started)
             connection.peer = await worker.call(
-                "streams.sender:accept", (index, tcp_socket), NodeId
+                "streams.sender:accept", (index, tcp_socket, remote_host), NodeId
             )
             self._handshakes.remove(index)
             await self._serve_requests(connection, worker)
@@ -298,7 +299,11 @@ class StreamServer:
     async def _send_heartbeats(self, worker: Worker) -> None:
         with contextlib.suppress(UnavailableError):  # Its streams fail too.
             while self._stream_count:
-                await worker.call("streams.sender:send_heartbeats", (), None)
+                await worker.subscribe(
+                    "streams.sender:send_heartbeats",
+                    (self.link.slots.capacity,),
+                    lambda message: self.link.slots.set_capacity(message.decode(int)),
+                )
         self._heartbeat_workers.remove(worker)
 
     async def _handle_request(self, stream: Stream, request: bytes) -> None:

@@ -1,6 +1,8 @@
 """Moves one stream's rows through the node's scanners and its link, smallest stream first."""
 
 import asyncio
+import itertools
+import math
 import time
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -15,19 +17,17 @@ from consentry.owner.scan.scanners import ScannerFailedError, Scanners
 from consentry.owner.scan.tasks import OUTPUT_COST_FACTOR, ScanTask, list_scan_tasks
 from consentry.runtime.preemption import PreemptedError
 from consentry.runtime.priority import Priority, PrioritySemaphore
+from consentry.streams.pacing import WRITER_COUNT
 from consentry.workers.handle import WORKER_FAILURE_COUNT_MAX, WorkerHungError
 from consentry.workers.interface import Scan
 from consentry.workers.messages import MemoryLimitError, OutgoingSegment, SegmentFile
 
-# This many streams share the link. Fewer would leave it idle during slow start, and whenever their
-# receivers are busy. While a small stream is sending, a bulk one counts as several.
-_LINK_CAPACITY = 12
-_BULK_LINK_WEIGHT = 3
 _BULK_BYTES_MIN = 192 << 20  # Of all of the owner's part ranges
 # A byte of output also costs time on the link and at the escrow.
 _OUTPUT_RANK_FACTOR = 16
 _UNQUEUED_BYTES_MAX = 256 << 10  # Less than a round trip of the link's time
-_LINK_HOLD_SECONDS_MAX = 0.5  # For one batch. A slower receiver must not keep the link idle
+# In the sender, a batch overtakes this many earlier ones of a stream of twice its size.
+_OVERTAKEN_BATCH_COUNT = 6
 # Each batch costs a round trip to the sender, which takes milliseconds on a busy host.
 _BATCH_BYTES = 2 << 20
 _BATCH_SEGMENT_COUNT_MAX = 128
@@ -36,8 +36,8 @@ _STARVATION_SECONDS = 60.0
 _STALL_CHECK_SECONDS = 2.0
 
 
-# Its future completes once the connection can take more.
-BatchWriter = Callable[[Sequence[OutgoingSegment]], asyncio.Future[None]]
+# Its future completes once the connection can take more. The number is the batch's rank.
+BatchWriter = Callable[[Sequence[OutgoingSegment], float], asyncio.Future[None]]
 
 
 class RowWriter(Protocol):
@@ -199,9 +199,15 @@ class Transfer:
 
 
 class Link:
+    """The sender sets the capacity of `slots`, and orders the batches that hold one."""
+
     def __init__(self) -> None:
-        self.slots = PrioritySemaphore(_LINK_CAPACITY)
-        self.small_stream_count = 0  # Of those that have rows to write
+        # Its waiters are admitted streams, whose number is limited already.
+        self.slots = PrioritySemaphore(WRITER_COUNT, is_bounded=False)
+        self._batch_indexes = itertools.count()
+
+    def assign_rank(self, priority: Priority) -> float:
+        return next(self._batch_indexes) + _OVERTAKEN_BATCH_COUNT * math.log2(max(priority.size, 1))
 
 
 class LinkWriter:
@@ -218,27 +224,18 @@ class LinkWriter:
 
     async def write_files(self, files: Iterable[tuple[int, SegmentFile]]) -> None:
         """Each of `files` follows the index of its input."""
-        link, priority, held_weight = self._link.slots, self.priority, 0
-        is_small = priority.size < _BULK_BYTES_MIN
-        self._link.small_stream_count += is_small
+        slots, priority, held_weight = self._link.slots, self.priority, 0
         try:
             for batch in _iter_batches(files):
                 self._written_bytes += sum(item.segment.byte_count for item in batch)
                 if self._written_bytes > _UNQUEUED_BYTES_MAX:
-                    is_yielding = not is_small and self._link.small_stream_count
-                    weight = _BULK_LINK_WEIGHT if is_yielding else 1
                     released_weight, held_weight = held_weight, 0
-                    await link.acquire(priority, weight, released_weight)
-                    held_weight = weight
-                written = self._write_batch(batch)
-                if held_weight and not await _finishes_in_time(written):
-                    link.release(priority, held_weight)
-                    held_weight = 0
-                await written
+                    await slots.acquire(priority, 1, released_weight)
+                    held_weight = 1
+                await self._write_batch(batch, self._link.assign_rank(priority))
         finally:
-            self._link.small_stream_count -= is_small
             if held_weight:
-                link.release(priority, held_weight)
+                slots.release(priority)
 
 
 def _iter_batches(files: Iterable[tuple[int, SegmentFile]]) -> Iterator[list[OutgoingSegment]]:
@@ -252,12 +249,3 @@ def _iter_batches(files: Iterable[tuple[int, SegmentFile]]) -> Iterator[list[Out
             batch.append(OutgoingSegment(input_index, data.file, segment, offset))
     if batch:
         yield batch
-
-
-async def _finishes_in_time(future: asyncio.Future[None]) -> bool:
-    try:
-        await asyncio.wait([future], timeout=_LINK_HOLD_SECONDS_MAX)
-    except asyncio.CancelledError:
-        future.cancel()
-        raise
-    return future.done()
