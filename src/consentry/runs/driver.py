@@ -163,10 +163,13 @@ class Driver:
                 self.collector.accept_reply(approver, report.replies[approver], self.collector.slot)
             self._show_execution(escrow)
             self.progress.queue_entry.report_approval()
+            self.progress.queue_entry.report_execution()
 
     def accept_wait(self, escrow: str, report: ReportWait) -> None:
         if escrow in self._called_escrows and self.progress.state == "running":
             self.progress.waiting_for = {escrow: report.reason}
+            if report.reason in ("inputs", "computation"):
+                self.progress.queue_entry.report_execution()
 
     def claim_majority_evidence(self, result: ResultReference) -> bool:
         """Return True at most once, if a majority of the escrow has just stored `result`."""

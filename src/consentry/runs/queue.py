@@ -1,7 +1,8 @@
 """Limits the runs that a driver node has in progress. See journal/run-queue.md.
 
 Runs beyond capacity would spend the CPU on their first steps, and none would finish. A queued run
-holds no permit or stream, and sends nothing.
+holds no permit or stream, and sends nothing. A new run frees its slot soon after it has its
+permits: the queues of owners and escrows, which know its size, order the rest.
 """
 
 import asyncio
@@ -23,8 +24,11 @@ _APPROVAL_SECONDS_MAX = 1.0
 _PERMIT_SECONDS_MAX = 0.3  # Lower, so that resumed runs yield to new ones
 _INITIAL_RESUMED_RUN_COUNT = 2  # The backlogs of many members resume at the same time.
 _REQUEST_COUNT_PER_APPROVER = 4
-# A longer computation is limited by its escrow's admission, and a silent member blocks nothing.
-_SLOT_SECONDS_MAX = 5.0
+_SLOT_SECONDS_MAX = 5.0  # So that a silent member blocks no other run
+# A tiny run's releases and result load the control plane this many times as long as its permits.
+_EXECUTION_SLOT_FACTOR = 2.0
+# The approvals of this many runs after an idle period do not lower the limit.
+BURST_RUN_COUNT = 96
 _NEW_RUN_WAIT_SECONDS_MAX = 3.0  # A failover is shorter, and must not put a run behind a backlog.
 
 
@@ -37,6 +41,7 @@ class _Slot:
     user: str
     queued_at: float = field(default_factory=_get_time)
     granted: asyncio.Event = field(default_factory=asyncio.Event)
+    expires_at: float = math.inf
 
 
 class _FairLimiter:
@@ -45,6 +50,7 @@ class _FairLimiter:
     def __init__(self, limit_min: int, limit_max: int, *, slots_per_user_min: int = 0) -> None:
         self.limit = float(limit_max)
         self.queues: dict[str, dict[_Slot, None]] = {}  # By user, least recently served first
+        self.request_count = 0  # Since it was last idle
         self._limit_min, self._limit_max = limit_min, limit_max
         self._slots_per_user_min = slots_per_user_min
         self._expiry_timers: dict[_Slot, asyncio.TimerHandle] = {}  # Of the granted slots
@@ -57,6 +63,7 @@ class _FairLimiter:
 
     def request_slot(self, user: str) -> _Slot:
         slot = _Slot(user)
+        self.request_count = 1 if self.is_idle else self.request_count + 1
         self.queues.setdefault(user, {})[slot] = None
         self._grant_slots()
         return slot
@@ -71,6 +78,12 @@ class _FairLimiter:
             del queue[slot]
             if not queue:
                 del self.queues[slot.user]
+
+    def expire_slot(self, slot: _Slot, delay_seconds: float) -> None:
+        """Release `slot` within `delay_seconds`, if it is granted."""
+        if slot in self._expiry_timers and slot.expires_at > _get_time() + delay_seconds:
+            self._expiry_timers[slot].cancel()
+            self._start_expiry_timer(slot, delay_seconds)
 
     def record_delay(self, seconds: float, seconds_max: float) -> None:
         """Adapt `limit` to a delay that does not depend on the size of a run."""
@@ -96,10 +109,12 @@ class _FairLimiter:
             if queue:
                 self.queues[user] = queue
             self._slot_counts[user] += 1
-            self._expiry_timers[slot] = asyncio.get_running_loop().call_later(
-                _SLOT_SECONDS_MAX, self.release_slot, slot
-            )
+            self._start_expiry_timer(slot, _SLOT_SECONDS_MAX)
             slot.granted.set()
+
+    def _start_expiry_timer(self, slot: _Slot, delay_seconds: float) -> None:
+        loop, slot.expires_at = asyncio.get_running_loop(), _get_time() + delay_seconds
+        self._expiry_timers[slot] = loop.call_later(delay_seconds, self.release_slot, slot)
 
 
 class RunQueue:
@@ -161,9 +176,17 @@ class QueueEntry:
             (limiter, slot), self._held, self._changed_at = self._held, None, _get_time()
             limiter.release_slot(slot)
 
+    def report_execution(self) -> None:
+        """Shorten the slot of a new run that has all permits. The run stays admitted."""
+        if self._held is not None:
+            delay_seconds = _EXECUTION_SLOT_FACTOR * (_get_time() - self._changed_at)
+            self._queue.new_runs.expire_slot(self._held[1], delay_seconds)
+
     def report_approval(self) -> None:
         if self._held is not None and not self.is_resumed:
-            self._queue.new_runs.record_delay(_get_time() - self._changed_at, _APPROVAL_SECONDS_MAX)
+            limiter, seconds = self._queue.new_runs, _get_time() - self._changed_at
+            if seconds <= _APPROVAL_SECONDS_MAX or limiter.request_count > BURST_RUN_COUNT:
+                limiter.record_delay(seconds, _APPROVAL_SECONDS_MAX)
 
     def report_permit_delay(self, seconds: float) -> None:
         if self.is_resumed:

@@ -33,6 +33,7 @@ def test_flood_is_queued_and_refused_without_delaying_a_colleague(monkeypatch):
     async def run_scenario():
         async with start_workload(0) as workload:
             [gateway] = workload.world.list_machines(REQUESTER)
+            delay_requests(workload, ExecuteRun, seconds=1.8)
             run_count = await submit_burst(workload, gateway, queue.NEW_RUN_COUNT_MAX + 9)
             queued = await submit_and_wait(workload, ANALYST, 0.5)
             assert (queued.wait_reasons, queued.events[1:]) == ({REQUESTER: "queue"}, ())
@@ -47,7 +48,9 @@ def test_flood_is_queued_and_refused_without_delaying_a_colleague(monkeypatch):
     run_simulation(run_scenario())
 
 
-def test_slow_approvals_lower_the_limit_until_they_are_fast_again():
+def test_slow_approvals_lower_the_limit_until_they_are_fast_again(monkeypatch):
+    monkeypatch.setattr(queue, "BURST_RUN_COUNT", 0)
+
     async def run_scenario():
         async with start_workload(0) as workload:
             [gateway] = workload.world.list_machines(REQUESTER)
@@ -64,6 +67,37 @@ def test_slow_approvals_lower_the_limit_until_they_are_fast_again():
             workload.world.network.get_extra_delay = None
             await is_queued_after_burst()
             assert not await is_queued_after_burst()
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize(("run_count", "is_queued"), [(16, False), (17, True)])
+def test_only_a_lasting_congestion_lowers_the_limit(monkeypatch, run_count, is_queued):
+    monkeypatch.setattr(queue, "BURST_RUN_COUNT", 16)
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            [gateway] = workload.world.list_machines(REQUESTER)
+            delay_requests(workload, ExecuteRun, seconds=1.8)
+            assert await submit_burst(workload, gateway, run_count) == run_count
+            await asyncio.sleep(20)
+            await submit_burst(workload, gateway, 12)
+            status = await submit_and_wait(workload, ANALYST, 0)
+            assert (status.wait_reasons == {REQUESTER: "queue"}) == is_queued
+
+    run_simulation(run_scenario())
+
+
+def test_runs_that_have_their_permits_delay_no_new_run(monkeypatch):
+    monkeypatch.setattr(queue, "NEW_RUN_COUNT_MAX", 8)
+    computations = slow_computations(monkeypatch, 30)
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            [gateway] = workload.world.list_machines(REQUESTER)
+            await submit_burst(workload, gateway, 16)
+            await asyncio.sleep(4)
+            assert len(computations) == 16
 
     run_simulation(run_scenario())
 
