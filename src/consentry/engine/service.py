@@ -31,7 +31,7 @@ from consentry.model.identity import NodeId
 from consentry.owner.scan.outgoing import StreamServer
 from consentry.owner.scan.scanners import Scanners
 from consentry.runtime.environment import Environment
-from consentry.runtime.priority import PrioritySemaphore
+from consentry.runtime.priority import Priority, PrioritySemaphore, get_current_requester
 from consentry.streams.incoming import StreamClient
 from consentry.wire.storage import Blob, ResultPartition
 from consentry.workers.config import EngineConfig
@@ -200,7 +200,8 @@ class WorkerEngine:
     async def run_task(
         self, function: str, arguments: tuple[object, ...], result_type: type[ResultT]
     ) -> ResultT:
-        async with self._task_workers.acquire() as worker:
+        priority = Priority(get_current_requester())
+        async with self._task_workers.acquire(priority=priority) as worker:
             return await worker.call(function, arguments, result_type)
 
     def serve_streams(self, handler: Callable[[OutgoingStream, bytes], Awaitable[None]]) -> None:

@@ -95,7 +95,7 @@ class Fetch:
         self._chunk_index = max(offset - 1, 0) // RESULT_CHUNK_BYTES
         self._skipped_bytes = offset - self._chunk_index * RESULT_CHUNK_BYTES
         self._may_have_unsent_bytes = False
-        self._has_relayed_all = False
+        self.has_relayed_all = False
         self._closed = asyncio.Event()
         self._loop = asyncio.get_running_loop()
         self._lease_granted_at = -math.inf
@@ -116,7 +116,7 @@ class Fetch:
 
     async def read_chunk(self) -> bytes:
         """Return the next bytes of the Arrow IPC stream, or b"" after the last."""
-        if self._has_relayed_all:
+        if self.has_relayed_all:
             return b""
         await self._wait_while_paused()
         await self.prefetch_chunk()
@@ -124,7 +124,7 @@ class Fetch:
         assert chunk is not None
         self._chunk_index += 1
         self._may_have_unsent_bytes = True
-        self._has_relayed_all = chunk.is_last
+        self.has_relayed_all = chunk.is_last
         start, self._skipped_bytes = self._skipped_bytes, 0
         if start > len(chunk.data):
             raise InvalidRequestError("offset is past the end of the result")
@@ -179,7 +179,7 @@ class Fetch:
         self._lease_granted_at = -math.inf
         if self.is_closed:
             self._end_after_lease()
-        elif self._has_relayed_all:
+        elif self.has_relayed_all:
             self.close()
         else:
             self.abort()
@@ -189,7 +189,7 @@ class Fetch:
         self._may_have_unsent_bytes = False
         # A proxy may hold the rest of the result, for which the client still renews its lease.
         deadline = self._lease_granted_at + _RENEWAL_TIMEOUT_SECONDS
-        if self._has_relayed_all and not self.is_closed and self._loop.time() < deadline:
+        if self.has_relayed_all and not self.is_closed and self._loop.time() < deadline:
             self._set_lease_timer(self._loop.call_at(deadline, self.end_response))
         else:
             self.close()

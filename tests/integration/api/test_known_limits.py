@@ -80,7 +80,6 @@ def test_resumed_download_of_a_tokenized_result_reads_only_its_end(alliance):
     assert wait_until(list_delivered_bytes)[-1] < byte_count / 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no budget counts download buffers")
 def test_buffers_of_stalled_downloads_fit_the_memory_budget(alliance):
     """Each open download holds at least one chunk."""
     run, profile = (
@@ -96,6 +95,7 @@ def test_buffers_of_stalled_downloads_fit_the_memory_budget(alliance):
             stack.enter_context(closing(connection))
             connection.request("GET", f"/v1/runs/{run.run_id}/result", headers=headers)
             statuses.append(connection.getresponse().status)
+    assert set(statuses) == {200, 429}
     assert statuses.count(200) * RESULT_CHUNK_BYTES <= MEMORY_BYTES
 
 

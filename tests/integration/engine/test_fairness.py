@@ -1,6 +1,7 @@
 """The endless or abandoned work of some analysts does not block the work of another."""
 
 import asyncio
+import os
 from unittest import mock
 
 import pytest
@@ -127,3 +128,28 @@ def test_reset_of_a_stream_cancels_its_preparation(run_scenario):
             await wait_until(lambda: preparations)
         await wait_until(preparations[0].cancelled)
         await asyncio.gather(pull, return_exceptions=True)
+
+
+@pytest.mark.parametrize("task_count", [4, 16])
+def test_long_tasks_of_one_user_do_not_block_those_of_another(
+    run_scenario, list_workers, tmp_path, task_count
+):
+    os.mkfifo(fifo_path := tmp_path / "fifo")  # Opening it blocks.
+
+    @run_scenario()
+    async def _(escrow, owner):
+        run_task, arguments = owner.engine.run_task, (str(fifo_path), str(tmp_path))
+        with attribute_work("bank_01/a"):
+            calls = [
+                asyncio.create_task(run_task("tables.frame_tasks:convert_frame", arguments, object))
+                for _ in range(task_count)
+            ]
+        await wait_until(lambda: len(list_workers("task")) == 4)
+        with attribute_work("bank_01/b"):
+            async with asyncio.timeout(20):
+                await run_task("engine.worker_main:answer_ping", (), object)
+        assert len(list_workers("task")) <= 5
+        assert not any(call.done() for call in calls)
+        for call in calls:
+            call.cancel()
+        await asyncio.wait(calls)

@@ -116,6 +116,10 @@ class StubFetch:
         self.chunk_index = 0
         self.is_closed = False
 
+    @property
+    def has_relayed_all(self):
+        return self.chunk_index >= len(self.member.chunks)
+
     def abort_if_unauthorized(self, check_token):
         pass
 
@@ -167,6 +171,7 @@ class StubNode:
                 certificate_path=directory / "node.crt",
                 key_path=directory / "node.key",
                 oidc=oidc,
+                limits=SimpleNamespace(memory_bytes=1 << 30),
                 is_trusted_proxy=lambda address: False,
             ),
             environment=Environment(

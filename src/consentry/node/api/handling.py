@@ -21,10 +21,12 @@ from consentry.model.documents import DOCUMENT_BYTES_MAX, load_document
 from consentry.model.identity import User
 from consentry.node.api.authenticator import Authenticator, find_token_id
 from consentry.node.api.connection import ClientConnection
+from consentry.node.api.download_budget import DownloadBudget
 from consentry.node.api.routing import JSON_MEDIA_TYPE, REQUEST_ID, Call, Route
 from consentry.node.context import NodeContext
 from consentry.node.metrics import Metrics
 from consentry.policy.document import Policy, parse_policy
+from consentry.runtime.priority import attribute_work
 from consentry.runtime.rate_limit import RateLimiter
 from consentry.wire.api import (
     REQUEST_ID_HEADER,
@@ -85,6 +87,7 @@ class RouteDispatcher:
         self._metrics = metrics
         self._rate_limiter = RateLimiter(USER_REQUESTS_PER_SECOND)
         self._open_request_counts: Counter[str] = Counter()
+        self._downloads = DownloadBudget(context.config.limits.memory_bytes)
 
     def create_handler(self, route: Route) -> Handler:
         async def handle_request(request: web.Request) -> web.StreamResponse:
@@ -142,9 +145,19 @@ class RouteDispatcher:
         outcome = RecordedOutcome(
             context.environment, context.ledger, identity, authenticate, token_id
         )
-        call = Call(context, user, request, self._authenticator, self._metrics, request_id, outcome)
+        call = Call(
+            context,
+            user,
+            request,
+            self._authenticator,
+            self._metrics,
+            request_id,
+            outcome,
+            self._downloads,
+        )
         try:
-            result = await route.handler(call, **arguments)
+            with attribute_work(f"{context.environment.member}/{user.name}"):
+                result = await route.handler(call, **arguments)
         except errors.ConsentryError as error:
             if route.decides_outcome and request_key and not isinstance(error, _UNDECIDED_ERRORS):
                 await outcome.confirm_error(error)

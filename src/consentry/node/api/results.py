@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from contextlib import ExitStack
 from functools import partial
 from typing import Annotated
 
@@ -69,38 +70,44 @@ async def fetch_result(
         )
     connection = call.request.protocol
     assert isinstance(connection, ClientConnection)
+    call.downloads.check_capacity(call.user.name)  # Before any permit is taken
     fetch_id = fetch_id or call.context.environment.create_id()
     fetch, started_at = await _open_fetch(call, connection, run_id, fetch_id, wait_seconds, offset)
     connection.add_fetch(fetch)
     headers = {**_RESULT_HEADERS, FETCH_ID_HEADER: fetch_id}
-    try:
-        await call.outcome.check_token()  # Obtaining the permits may have taken any time.
-        chunk = await fetch.read_chunk()
-        if lease:
-            grant = call.context.services.leases.create_lease(fetch, received_at)
-            headers[LEASE_ID_HEADER] = grant.lease_id
-            headers[LEASE_SECONDS_HEADER] = str(grant.lease_seconds)
-    except BaseException:
-        fetch.close()
-        raise
-    response = web.StreamResponse(headers=headers)
-    fetch.abort_if_unauthorized(partial(_check_api_token, call))
-    try:
-        await response.prepare(call.request)
-        while chunk:
-            await response.write(chunk)  # Waits while the client's connection is backed up
-            call.metrics.record_result_bytes(len(chunk))
-            await _check_api_token(call)
+    with ExitStack() as stack:
+        try:
+            await call.outcome.check_token()  # Obtaining the permits may have taken any time.
             chunk = await fetch.read_chunk()
-        await response.write_eof()
-        call.metrics.record_delivery(time.monotonic() - started_at)
-        connection.close_when_received(fetch)
-    except BaseException as error:
-        # The client repeats the request, and then receives the error, if it lasts.
-        connection.reset()
-        fetch.close()
-        if not isinstance(error, ConsentryError | ConnectionError):
+            admission = call.downloads.admit_download(call.user.name, fetch.has_relayed_all)
+            record_chunk = stack.enter_context(admission)
+            record_chunk(len(chunk))
+            if lease:
+                grant = call.context.services.leases.create_lease(fetch, received_at)
+                headers[LEASE_ID_HEADER] = grant.lease_id
+                headers[LEASE_SECONDS_HEADER] = str(grant.lease_seconds)
+        except BaseException:
+            fetch.close()
             raise
+        response = web.StreamResponse(headers=headers)
+        fetch.abort_if_unauthorized(partial(_check_api_token, call))
+        try:
+            await response.prepare(call.request)
+            while chunk:
+                await response.write(chunk)  # Waits while the client's connection is backed up
+                call.metrics.record_result_bytes(len(chunk))
+                await _check_api_token(call)
+                chunk = await fetch.read_chunk()
+                record_chunk(len(chunk))
+            await response.write_eof()
+            call.metrics.record_delivery(time.monotonic() - started_at)
+            connection.close_when_received(fetch)
+        except BaseException as error:
+            # The client repeats the request, and then receives the error, if it lasts.
+            connection.reset()
+            fetch.close()
+            if not isinstance(error, ConsentryError | ConnectionError):
+                raise
     return response
 
 

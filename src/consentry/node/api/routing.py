@@ -11,6 +11,7 @@ from aiohttp import web
 from consentry.ledger.requests import RequestOutcome
 from consentry.model.errors import InvalidRequestError
 from consentry.model.identity import Role, User
+from consentry.node.api.download_budget import DownloadBudget
 from consentry.wire.api import PAGE_SIZE_MAX, Name, Page
 
 if TYPE_CHECKING:
@@ -38,6 +39,7 @@ class Call:
     metrics: "Metrics"
     request_id: str | None  # Equal in the copies of one request
     outcome: RequestOutcome
+    downloads: DownloadBudget
 
 
 @dataclass(frozen=True)
