@@ -145,11 +145,16 @@ def select_parameters(sql: str, values: Mapping[str, Any]) -> dict[str, Any]:
 
 
 def open_reader(
-    cursor: Cursor, sql: str, values: Mapping[str, Any], traits: SqlTraits = NO_TRAITS
+    cursor: Cursor,
+    sql: str,
+    values: Mapping[str, Any],
+    traits: SqlTraits = NO_TRAITS,
+    row_count: int = BATCH_ROW_COUNT,
 ) -> pyarrow.RecordBatchReader:
+    """`row_count` is that of a batch."""
     parameters = select_parameters(sql, values) or None
     return submit_query(
-        cursor, sql, traits, parameters, lambda: _stream_query(cursor, sql, parameters)
+        cursor, sql, traits, parameters, lambda: _stream_query(cursor, sql, parameters, row_count)
     )
 
 
@@ -164,10 +169,10 @@ def open_scan_reader(
 
 
 def _stream_query(
-    cursor: Cursor, sql: str, parameters: dict[str, Any] | None
+    cursor: Cursor, sql: str, parameters: dict[str, Any] | None, row_count: int = BATCH_ROW_COUNT
 ) -> pyarrow.RecordBatchReader:
     # `cursor.sql(...).to_arrow_reader()` ends in this call, after parsing and binding once more.
-    return cursor._submit(sql, parameters, "stream", BATCH_ROW_COUNT).arrow_reader()
+    return cursor._submit(sql, parameters, "stream", row_count).arrow_reader()
 
 
 @contextmanager
@@ -260,6 +265,11 @@ def get_arrow_schema(columns: tuple[Column, ...]) -> pyarrow.Schema:
 def is_memory_error(error: BaseException) -> bool:
     """An error that passed through an Arrow stream keeps only its text."""
     return isinstance(error, MemoryError) or str(error).startswith("Out of Memory Error")
+
+
+def is_batch_overflow_error(error: BaseException) -> bool:
+    """Return whether the text or list items of an exported batch exceed Arrow's 32-bit offsets."""
+    return str(error).startswith("Invalid Input Error: Arrow Appender: The maximum")
 
 
 def is_corrupt_spill_error(error: BaseException) -> bool:

@@ -160,6 +160,7 @@ class ComputeRequest(Struct, frozen=True, kw_only=True):
     result_check: CheckResult = CheckResult()
     thread_count_max: int | None = None
     avoids_eager_rewrites: bool = False
+    has_small_batches: bool = False  # Long values may have caused the lack of memory
     attached: AttachedSource | None = None
     attached_file: ObjectFile | None = None  # Of `attached.result`
 

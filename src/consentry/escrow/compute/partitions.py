@@ -105,10 +105,24 @@ def _regroup_rows(batches: Batches) -> Batches:
             pending.append(piece := batch.slice(offset, _BATCH_ROW_COUNT - row_count))
             offset, row_count = offset + piece.num_rows, row_count + piece.num_rows
             if row_count == _BATCH_ROW_COUNT:
-                yield pyarrow.concat_batches(pending)
+                yield from _concatenate_rows(pyarrow.Table.from_batches(pending))
                 pending, row_count = [], 0
     if pending:
-        yield pyarrow.concat_batches(pending)
+        yield from _concatenate_rows(pyarrow.Table.from_batches(pending))
+
+
+def _concatenate_rows(table: pyarrow.Table) -> Batches:
+    """Halve `table` if a column overflows its 32-bit offsets, which only its own values decide."""
+    try:
+        batch = pyarrow.concat_batches(table.to_batches())
+    except pyarrow.ArrowInvalid:
+        if table.num_rows == 1:
+            raise
+    else:
+        yield batch
+        return
+    for half in (table.slice(0, table.num_rows // 2), table.slice(table.num_rows // 2)):
+        yield from _concatenate_rows(half)
 
 
 def _unshare_field(field: pyarrow.Field) -> pyarrow.Field:

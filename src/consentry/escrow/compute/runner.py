@@ -170,7 +170,7 @@ class JobRunner:
                 with open_object_files(self._config) as files:
                     writes = StepWrites(self._environment, files, job.step_target)
                     steps = [writes.create_pieces(job.task.steps, step_file_count) for _ in shares]
-                    job_request = _open_request(job, inputs, files)
+                    job_request = self._open_request(job, inputs, files)
                     request = TaskRequest(
                         job_request, partition, shares, first_index, is_compressed, steps
                     )
@@ -237,7 +237,7 @@ class JobRunner:
         with open_object_files(self._config) as files, contextlib.ExitStack() as temporary_files:
             writes = StepWrites(self._environment, files, job.step_target)
             step_files = writes.create_pieces(job.task.steps, self._choose_step_file_count(job))
-            request = replace(_open_request(job, inputs, files), steps=step_files)
+            request = replace(self._open_request(job, inputs, files), steps=step_files)
             target = files.open_result(result_id, "x+")
             query_files = {
                 query.name: temporary_files.enter_context(
@@ -264,6 +264,22 @@ class JobRunner:
             result.partitions,
         )
 
+    def _open_request(
+        self, job: Job, inputs: list[InputPart], files: ObjectFiles
+    ) -> ComputeRequest:
+        copies = {part.fragment_name: part.data.file for part in inputs}
+        saved_steps = {
+            name: files.open_step(step, copies) for name, step in job.saved_steps.items()
+        }
+        result = job.attached and job.attached.result
+        return replace(
+            _create_request(job, inputs),
+            saved_steps=saved_steps,
+            has_small_batches=job.memory_bytes == self._config.memory_bytes,  # Only in a retry
+            attached=job.attached,
+            attached_file=files.open_result(result.blob_id, "r") if result else None,
+        )
+
     def _choose_step_file_count(self, job: Job) -> int:
         input_bytes = count_job_bytes(job)
         return min(
@@ -277,18 +293,6 @@ class JobRunner:
 def may_fail_in_rewrite(task: Compute, error: RefusedError) -> bool:
     """Return whether a job of `task` may succeed without `EAGER_REWRITES`."""
     return is_data_failure(error) and any(query.has_eager_rewrite for query in task.queries)
-
-
-def _open_request(job: Job, inputs: list[InputPart], files: ObjectFiles) -> ComputeRequest:
-    copies = {part.fragment_name: part.data.file for part in inputs}
-    saved_steps = {name: files.open_step(step, copies) for name, step in job.saved_steps.items()}
-    result = job.attached and job.attached.result
-    return replace(
-        _create_request(job, inputs),
-        saved_steps=saved_steps,
-        attached=job.attached,
-        attached_file=files.open_result(result.blob_id, "r") if result else None,
-    )
 
 
 def _create_request(job: Job, inputs: list[InputPart]) -> ComputeRequest:

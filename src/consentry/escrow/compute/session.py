@@ -9,17 +9,21 @@ from typing import Any
 import duckdb
 import pyarrow
 
+from consentry.escrow.compute.batches import BATCH_BYTES_MAX, merge_batches
 from consentry.escrow.compute.relations import BatchSource
 from consentry.ir.plan import NO_TRAITS, Column, SqlTraits
 from consentry.model.errors import DiskWriteError, RefusalReason, RefusedError
 from consentry.model.sql import quote_identifier
-from consentry.streams.codec.segments import clear_null_slots
+from consentry.streams.codec.segments import clear_null_slots, split_batch
 from consentry.workers import database, exact_export
 from consentry.workers.checksums import create_corruption_error
 from consentry.workers.messages import MemoryLimitError
 
 _EXECUTOR_THREAD_COUNT_MAX = 8  # More threads only contend for the GIL
 _FLUSH_BYTES_MIN = 512 << 20  # DuckDB's default
+# A batch has at most 2 GiB in a column. See journal/bugs/long_values_overflow_batch.md.
+_RESULT_BATCH_ROW_COUNT = 2048
+_RETRY_BATCH_ROW_COUNT = 256
 
 Batches = Iterable[pyarrow.RecordBatch]
 
@@ -36,6 +40,7 @@ class Session:
         self.prefetcher = executor if thread_count > 1 else None
         self.sources: list[BatchSource] = []
         self.copies_sources = False  # DuckDB has distinct counts only for its own tables
+        self.has_small_batches = False
         self._cursor = cursor
         self._parameters = parameters
         self._view_names: list[str] = []
@@ -113,21 +118,28 @@ class Session:
         columns: Sequence[Column] = (),
         *,
         is_lossless: bool = False,
+        row_count: int = database.BATCH_ROW_COUNT,
     ) -> pyarrow.RecordBatchReader:
-        """Given the `columns` of `sql`, the reader fails rather than change a value."""
+        """Given the `columns` of `sql`, the reader fails rather than change a value.
+
+        DuckDB exports `row_count` rows at once. Fewer than the default are merged up to a size.
+        """
         database.set_lossless_export(is_lossless)
         sql = exact_export.format_exact_query(
             self._cursor, sql, self._parameters, columns, is_lossless=is_lossless
         )
-        return database.open_reader(self._cursor, sql, self._parameters, traits)
+        row_count = _RETRY_BATCH_ROW_COUNT if self.has_small_batches else row_count
+        reader = database.open_reader(self._cursor, sql, self._parameters, traits, row_count)
+        return reader if row_count == database.BATCH_ROW_COUNT else merge_batches(reader)
 
     @contextlib.contextmanager
     def export_query(
         self, sql: str, columns: Sequence[Column], traits: SqlTraits = NO_TRAITS
     ) -> Iterator[tuple[pyarrow.Schema, Batches]]:
         """Yield the schema and batches of a query for a recipient or a contract function."""
-        with self.open_reader(sql, traits, columns) as reader:
-            batches = map(clear_null_slots, reader)
+        with self.open_reader(sql, traits, columns, row_count=_RESULT_BATCH_ROW_COUNT) as reader:
+            cleared = map(clear_null_slots, reader)
+            batches = (piece for batch in cleared for piece in split_batch(batch, BATCH_BYTES_MAX))
             yield reader.schema, (exact_export.check_result_batch(b, columns) for b in batches)
 
     def _register(self, name: str, relation: object) -> None:
@@ -169,8 +181,8 @@ def translate_error(error: BaseException, sources: list[BatchSource]) -> Excepti
         return create_corruption_error()
     if exact_export.is_inexact_error(error):
         return exact_export.create_inexact_refusal()
-    if database.is_memory_error(error):
-        return MemoryLimitError("the memory limit")
+    if database.is_memory_error(error) or database.is_batch_overflow_error(error):
+        return MemoryLimitError("the memory limit")  # The retry has small batches.
     if database.is_storage_error(error):
         return DiskWriteError("the escrow's node cannot write to its disk")
     return RefusedError(

@@ -207,6 +207,7 @@ def open_task(
         database.disable_optimizers(EAGER_REWRITES if request.avoids_eager_rewrites else ""),
         open_session(parameters, thread_count, request.memory_bytes) as session,
     ):
+        session.has_small_batches = request.has_small_batches
         session.copies_sources = any(query.has_join_cycle for query in task.queries)
         add_inputs(session, request, partition, share)
         for item in task.prelude:
