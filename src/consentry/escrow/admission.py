@@ -27,6 +27,7 @@ _UNCOUNTED_BYTES_MAX = 1 << 20
 _STAGED_RUN_COUNT = 16
 _STAGED_RUN_EXEMPT_COUNT = 2
 _LARGE_JOB_LOAD = 4  # In small jobs
+_USED_BYTES_PER_INPUT_BYTE = 2
 _SLOT_BYTES_MIN = 128 << 20
 # Once a job or task has held memory for this long, other runs may use the spare memory.
 _LONG_JOB_SECONDS = 5.0
@@ -136,7 +137,9 @@ class Reservation:
             # Spilling can be twenty times slower, and a quantile needs more than the estimate.
             if not admission.memory.used_weight:
                 memory_bytes = min(2 * memory_bytes, admission.large_bytes)
-            memory_bytes = await self._acquire_memory(memory_bytes)
+            # The share is the expected use. The supervisor bounds the sum of the actual ones.
+            share_bytes = max(_USED_BYTES_PER_INPUT_BYTE * staged_bytes, admission.job_share_min)
+            memory_bytes = await self._acquire_memory(memory_bytes, min(share_bytes, memory_bytes))
         # The input size says nothing of join fan-out, so small jobs get room to exceed it.
         return max(memory_bytes, admission.job_bytes_min)
 
@@ -146,7 +149,7 @@ class Reservation:
         slot_count = min(
             MEMORY_PER_INPUT_BYTE * input_bytes // slot_bytes + 1, admission.slot_count
         )
-        memory_bytes = await self._acquire_memory(slot_count * slot_bytes)
+        memory_bytes = await self._acquire_memory(slot_count * slot_bytes, slot_count * slot_bytes)
         return memory_bytes, max(memory_bytes // slot_bytes, 1)
 
     def release(self) -> None:
@@ -156,12 +159,12 @@ class Reservation:
             self._release(queue)
         self.record_staged_bytes(0)
 
-    async def _acquire_memory(self, memory_bytes: int) -> int:
-        """Return `memory_bytes`, or a smaller share of the spare memory."""
+    async def _acquire_memory(self, memory_bytes: int, share_bytes: int) -> int:
+        """Return `memory_bytes` with `share_bytes` of the queue, or less with spare memory."""
         admission, loop = self._admission, asyncio.get_running_loop()
 
         async def acquire_main() -> int:
-            await self._acquire(admission.memory, memory_bytes, "memory_queue")
+            await self._acquire(admission.memory, share_bytes, "memory_queue")
             admission.memory_grants[self] = self._priority, loop.time()
             return memory_bytes
 
@@ -194,6 +197,8 @@ class Admission:
         self.small_input_bytes = get_small_input_bytes(limits.memory_bytes, limits.job_count)
         self.large_bytes = limits.memory_bytes * 3 // 4
         self.job_bytes_min = min(_JOB_MEMORY_BYTES_MIN, self.large_bytes)
+        # With more shares, most would only wait for a worker, and keep stages from the memory.
+        self.job_share_min = self.large_bytes // (2 * limits.job_count)
         # A larger input would spill.
         self.partition_bytes = min(limits.partition_bytes, self.large_bytes // 2)
         self.worker_count = limits.job_count

@@ -235,3 +235,16 @@ def test_inputs_beyond_their_estimate_count_against_the_disk():
         assert admission.disk.capacity == 64 * GIB
 
     asyncio.run(run())
+
+
+def test_job_leaves_tasks_the_memory_that_it_is_unlikely_to_use():
+    async def run():
+        admission = Admission(replace(LIMITS, memory_bytes=4 * GIB, job_count=2, thread_count=8))
+        with ExitStack() as stack:
+            job = stack.enter_context(admission.create_reservation("a"))
+            assert await job.reserve_memory(350 << 20) == 3 * GIB
+            tasks = start_tasks(stack, admission, Priority("b", 50 * GIB), 20)
+            await run_ready_tasks()
+            assert len(list_grants(tasks)) == 6
+
+    asyncio.run(run())
