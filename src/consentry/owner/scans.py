@@ -38,6 +38,7 @@ async def create_release_scan(
     return replace(
         scan,
         parts=parts,
+        created_at=contract.created_at,
         part_range_count=part_range.count,
         expected_bytes=None
         if part_range.size_class is None

@@ -39,12 +39,13 @@ def get_current_requester() -> str:
 class Priority:
     """One run's rank in a queue. A change of `size` also moves the run's waiters."""
 
-    __slots__ = ("_size", "arrival_index", "member", "requester", "waiters")
+    __slots__ = ("_size", "arrival_index", "member", "requester", "tie_breaker", "waiters")
 
     def __init__(self, requester: str = "", size: float = 0) -> None:
         self.requester = requester  # "<member>/<user>"
         self.member = requester.partition("/")[0]
         self.arrival_index = next(_arrival_indexes)
+        self.tie_breaker = 0.0  # Orders runs of equal `size`, before `arrival_index` does
         self.waiters: dict[_Waiter, _WaiterQueue] = {}
         self._size = size
 
@@ -87,7 +88,7 @@ class _WaiterQueue:
     def add_waiter(self, waiter: _Waiter) -> None:
         priority = waiter.priority
         priority.waiters[waiter] = self
-        waiter.size_key = (priority.size, *waiter.age_key)
+        waiter.size_key = (priority.size, priority.tie_breaker, *waiter.age_key)
         own = self.by_member.setdefault(priority.member, {}).setdefault(priority.requester, [])
         for waiters, get_key in self._list_indexes(own):
             bisect.insort(waiters, waiter, key=get_key)

@@ -90,6 +90,7 @@ class Scan(Struct, frozen=True):
     # otherwise it has segments of its own. Unless this is empty, each segment has a `part_number`.
     retained_parts: tuple[tuple[int, bool], ...] = ()
     token_key: bytes | None = None  # Required by `spec.has_tokens`
+    created_at: float = 0.0  # Of the contract. Every node orders the largest runs by it
 
     def find_key_condition(self) -> KeyCondition | None:
         keys, count_max = self.join_keys, get_thresholds().probed_key_count_max

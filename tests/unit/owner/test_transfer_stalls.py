@@ -11,7 +11,9 @@ from consentry.owner.scan import transfer
 from consentry.owner.scan.tasks import ScanTask
 from consentry.runtime.priority import Priority
 
-SCAN = SimpleNamespace(requester="bank_01/analyst", part_range_count=1, bucket_hash=object())
+SCAN = SimpleNamespace(
+    requester="bank_01/analyst", part_range_count=1, bucket_hash=object(), created_at=0
+)
 
 
 @pytest.fixture

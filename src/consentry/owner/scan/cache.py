@@ -45,6 +45,7 @@ def compute_task_key(task: ScanTask, is_compressed: bool) -> str | None:
         scan,
         parameters=(),
         requester="",
+        created_at=0.0,
         part_range_count=1,
         expected_bytes=None,
         unannounced_bytes_max=None,

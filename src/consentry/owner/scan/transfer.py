@@ -13,8 +13,9 @@ from msgspec.structs import replace
 
 from consentry.model.errors import UnavailableError
 from consentry.model.thresholds import get_thresholds
+from consentry.owner.scan.ranks import StreamRanks
 from consentry.owner.scan.scanners import ScannerFailedError, Scanners
-from consentry.owner.scan.tasks import OUTPUT_COST_FACTOR, ScanTask, list_scan_tasks
+from consentry.owner.scan.tasks import ScanTask, list_scan_tasks
 from consentry.runtime.preemption import PreemptedError
 from consentry.runtime.priority import Priority, PrioritySemaphore
 from consentry.streams.pacing import WRITER_COUNT
@@ -23,8 +24,6 @@ from consentry.workers.interface import Scan
 from consentry.workers.messages import MemoryLimitError, OutgoingSegment, SegmentFile
 
 _BULK_BYTES_MIN = 192 << 20  # Of all of the owner's part ranges
-# A byte of output also costs time on the link and at the escrow.
-_OUTPUT_RANK_FACTOR = 16
 _UNQUEUED_BYTES_MAX = 256 << 10  # Less than a round trip of the link's time
 # In the sender, a batch overtakes this many earlier ones of a stream of twice its size.
 _OVERTAKEN_BATCH_COUNT = 6
@@ -66,12 +65,7 @@ class Transfer:
         self._is_compressed = is_compressed
         self._pending = deque(list_scan_tasks(scans))
         self._running: deque[tuple[_RunningTask, asyncio.Task[None]]] = deque()
-        requester = scans[0].requester
-        # Part ranges have similar sizes in any run, so the rank is that of the owner's whole input.
-        output_bytes = sum(task.output_bytes * task.scan.part_range_count for task in self._pending)
-        cost = sum(task.cost * task.scan.part_range_count for task in self._pending)
-        self._scan_priority = Priority(requester, cost + _OUTPUT_RANK_FACTOR * output_bytes)
-        writer.priority.size = output_bytes
+        self._ranks = StreamRanks(scans[0], self._pending, writer.priority)
         self._is_staged = scans[0].bucket_hash is not None
         self._is_sequential = (
             sum(task.cost for task in self._pending) < get_thresholds().parallel_scan_cost_min
@@ -83,7 +77,7 @@ class Transfer:
 
     @property
     def _is_bulk(self) -> bool:
-        return self._is_staged or self._writer.priority.size >= _BULK_BYTES_MIN
+        return self._is_staged or self._ranks.output_bytes >= _BULK_BYTES_MIN
 
     async def send_rows(self) -> None:
         """Raises the errors of `OutgoingStream.send`. Cancellation kills the running scans."""
@@ -99,7 +93,7 @@ class Transfer:
                 with self._scanners.refuse_failed_scan(first.task.scan):
                     try:
                         await future
-                        self._running.popleft()
+                        self._ranks.finish_task(self._running.popleft()[0].task)
                     except (
                         MemoryLimitError,
                         PreemptedError,
@@ -181,7 +175,7 @@ class Transfer:
 
         await self._scanners.read_segments(
             task,
-            self._scan_priority,
+            self._ranks.scan_priority,
             write_output,
             is_bulk=(self._is_bulk or task.is_bulk) and not self._is_starved,
             is_compressed=self._is_compressed,
@@ -193,9 +187,7 @@ class Transfer:
         self._is_starved |= self._progress_time - previous_time > _STARVATION_SECONDS
         previous_bytes = running.output_bytes or running.task.output_bytes
         running.output_bytes += sum(segment.arrow_byte_count for segment in data.segments)
-        excess_bytes = (running.output_bytes - previous_bytes) * running.task.scan.part_range_count
-        self._writer.priority.size += excess_bytes
-        self._scan_priority.size += (OUTPUT_COST_FACTOR + _OUTPUT_RANK_FACTOR) * excess_bytes
+        self._ranks.correct_output_bytes(running.task, running.output_bytes - previous_bytes)
 
 
 class Link:
