@@ -2,6 +2,7 @@
 
 import asyncio
 import io
+import math
 from contextlib import nullcontext
 from types import SimpleNamespace
 
@@ -23,7 +24,7 @@ def send_rows(monkeypatch):
     monkeypatch.setattr(transfer, "list_scan_tasks", lambda _: tasks)
     monkeypatch.setattr(transfer, "_STALL_CHECK_SECONDS", 0.01, raising=False)
 
-    def run_transfer(read_segments):
+    def run_transfer(read_segments, bulk_progress_time=0):
         indexes = []
 
         async def write_file(input_index, _):
@@ -33,6 +34,7 @@ def send_rows(monkeypatch):
             pool=SimpleNamespace(slots=SimpleNamespace(capacity=3)),
             refuse_failed_scan=nullcontext,
             read_segments=read_segments,
+            bulk_progress_time=bulk_progress_time,
         )
         writer = SimpleNamespace(priority=Priority(SCAN.requester), write_file=write_file)
         sending = transfer.Transfer(scanners, [SCAN], writer, False).send_rows()
@@ -67,3 +69,14 @@ def test_bulk_stream_without_output_moves_to_the_other_scanners(send_rows, monke
         await consume(create_output(), False)
 
     assert send_rows(read_segments) == [0, 1, 2]
+
+
+def test_bulk_stream_that_waits_behind_others_stays_with_the_bulk_scanners(send_rows, monkeypatch):
+    monkeypatch.setattr(transfer, "_STARVATION_SECONDS", 0.02)
+
+    async def read_segments(task, _, consume, *, is_bulk, is_compressed):
+        assert is_bulk
+        await asyncio.sleep(0.1)
+        await consume(create_output(), False)
+
+    assert send_rows(read_segments, bulk_progress_time=math.inf) == [0, 1, 2]

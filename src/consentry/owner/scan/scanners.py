@@ -1,6 +1,7 @@
 """Runs an owner's scans, each in a worker of its own that the node can kill."""
 
 import contextlib
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from functools import partial
 
@@ -76,6 +77,7 @@ class Scanners:
             self._create_bulk_worker, count, start_cpu_seconds=_START_CPU_SECONDS
         )
         self.bulk_slots = self._bulk_pool.slots
+        self.bulk_progress_time = 0.0  # When a bulk scanner last finished a task
         self.spill_directory = config.spill_directory
         self._member = member
         self._config = config
@@ -157,6 +159,8 @@ class Scanners:
                             "owner.scan.scanner:continue_scan", (), ScanOutput
                         )
                     data = output.data
+                    if is_bulk:
+                        self.bulk_progress_time = time.monotonic()
                     break
             await self.cache.wait_for_scan(key, is_bulk)
         await consume(data, False)

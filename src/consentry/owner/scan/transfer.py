@@ -30,7 +30,7 @@ _OVERTAKEN_BATCH_COUNT = 6
 # Each batch costs a round trip to the sender, which takes milliseconds on a busy host.
 _BATCH_BYTES = 2 << 20
 _BATCH_SEGMENT_COUNT_MAX = 128
-# After this long without output, a bulk stream queues with the small ones.
+# After this long without output from any bulk scanner, a bulk stream queues with the small ones.
 _STARVATION_SECONDS = 60.0
 _STALL_CHECK_SECONDS = 2.0
 
@@ -114,7 +114,8 @@ class Transfer:
     def _resolve_stall(self, first: _RunningTask) -> None:
         if first.has_written:
             return
-        is_overdue = time.monotonic() - self._progress_time > _STARVATION_SECONDS
+        progress_time = max(self._progress_time, self._scanners.bulk_progress_time)
+        is_overdue = time.monotonic() - progress_time > _STARVATION_SECONDS
         if is_overdue and not self._is_starved and (self._is_bulk or first.task.is_bulk):
             self._is_starved = True
             self._cancel_tasks()
@@ -183,8 +184,7 @@ class Transfer:
 
     def _record_output(self, running: _RunningTask, data: SegmentFile) -> None:
         """Replace the task's estimate with its size. That demotes a stream that outgrows it."""
-        previous_time, self._progress_time = self._progress_time, time.monotonic()
-        self._is_starved |= self._progress_time - previous_time > _STARVATION_SECONDS
+        self._progress_time = time.monotonic()
         previous_bytes = running.output_bytes or running.task.output_bytes
         running.output_bytes += sum(segment.arrow_byte_count for segment in data.segments)
         self._ranks.correct_output_bytes(running.task, running.output_bytes - previous_bytes)
