@@ -16,14 +16,16 @@ _CAUSE_COUNT_MAX = 5
 
 # A record does not name its part range, so a complete copy from another replica is not detected.
 _REPEATED_OUTCOMES_SQL = {
-    "in_several_attempts": "SELECT outcome FROM sent GROUP BY outcome, owner "
-    "HAVING count(DISTINCT attempt) > 1",
+    # In a run in stages, each node of the escrow pulls its buckets in an attempt of its own.
+    "in_several_attempts": """
+        SELECT outcome FROM sent GROUP BY outcome, owner, fragment
+        HAVING count(DISTINCT attempt) > 1 AND bool_or(buckets IS NULL)""",
     "with_aborted_streams": "SELECT outcome FROM sent WHERE NOT is_complete",
     "with_moved_buckets": """
         SELECT outcome FROM (
             SELECT *, unnest(string_split(split_part(buckets, ' of ', 1), ', ')) AS bucket FROM sent
-        ) GROUP BY outcome, attempt, owner, fragment, bucket, split_part(buckets, ' of ', 2)
-        HAVING count(DISTINCT receiver) > 1""",
+        ) GROUP BY outcome, owner, fragment, bucket
+        HAVING bucket IS NOT NULL AND count(DISTINCT (attempt, receiver)) > 1""",
 }
 
 

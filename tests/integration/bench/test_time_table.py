@@ -50,6 +50,9 @@ def create_pass(outcomes, releases=({},), **fields):
         pytest.param([{"outcome": -1, "is_complete": False}], 0, id="revoked"),
         pytest.param([{"buckets": "1, 2 of 4"}, {"buckets": "2 of 4", "receiver": "x"}], 1),
         pytest.param([{"buckets": "1, 2 of 4"}, {"buckets": "3 of 4", "receiver": "x"}], 0),
+        pytest.param([{"buckets": "1 of 4"}, {"buckets": "2 of 4", "attempt": 1}], 0),
+        pytest.param([{"buckets": "1 of 4"}, {"buckets": "1 of 4", "attempt": 1}], 1),
+        pytest.param([{"buckets": "1 of 4"}, {"attempt": 1}], 1),
     ],
 )
 def test_repeated_rows_are_found_in_the_releases(releases, expected_count):
