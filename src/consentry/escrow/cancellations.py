@@ -1,4 +1,4 @@
-"""Ends the work of refused runs, including what is queued and therefore holds no permit yet."""
+"""Ends the work of finished runs, including what is queued and therefore holds no permit yet."""
 
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
@@ -28,7 +28,7 @@ class Cancellations:
 
     @asynccontextmanager
     async def watch_run(self, entry: SignedContract, run_id: str) -> AsyncIterator[None]:
-        """Cancel the body and raise `RefusedError` once the requester has refused the run."""
+        """Cancel the body and raise `RefusedError` once the requester has ended the run."""
         key = entry.contract.requester, run_id, entry.contract_id
         if self._cancelled.get(key):
             raise _create_refusal(key)

@@ -113,7 +113,7 @@ class ExecuteRun(Request[ExecutionReply], frozen=True):
 
 
 class CancelRun(Request[None], frozen=True):
-    """Requester to each node of an escrow, once the run's outcome is a refusal."""
+    """Requester to each node of an escrow, once the run has an outcome."""
 
     tag = "CancelRun"
     lane: ClassVar[Lane] = Lane.URGENT

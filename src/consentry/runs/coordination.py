@@ -222,6 +222,8 @@ class Coordinator:
             self._finished.put(run.run_id, report)
             if outcome.refusal is not None:
                 self._withdraw_run(run, outcome.refusal.reason is RefusalReason.CANCELLED)
+            elif (driver := self.get_driver(run.run_id)) is not None and driver.unanswered_nodes:
+                self._stop_jobs(run, sorted({node.member for node in driver.unanswered_nodes}))
             if (active := self._active.get(run.run_id)) is not None:
                 active.task.cancel()
                 status = report.status
@@ -237,10 +239,14 @@ class Coordinator:
             is_first = run.gateway_index == self._resources.environment.node.index
             is_known = is_first and not is_cancelled
             escrows = driver.list_called_escrows() if driver and is_known else []
-            tasks.start(self._withdrawals.cancel_jobs(run, escrows))
-            tasks.start(self._permits.stop_executions(run.run_id))
+            self._stop_jobs(run, escrows)
         decided_members = list(driver.collector.approvals) if driver else []
         tasks.start(self._withdrawals.withdraw_reviews(run, decided_members))
+
+    def _stop_jobs(self, run: RunRecord, escrows: list[str]) -> None:
+        """The sweep of permits stops what these calls miss."""
+        self._resources.tasks.start(self._withdrawals.cancel_jobs(run, escrows))
+        self._resources.tasks.start(self._permits.stop_executions(run.run_id))
 
     def get_driver(self, run_id: str) -> Driver | None:
         active = self._active.get(run_id)

@@ -46,7 +46,7 @@ from consentry.runs.status import create_status
 from consentry.runs.windows import wait_for_parties
 from consentry.runtime.overload import LASTING_SILENCE_SECONDS
 from consentry.runtime.tasks import Backoff, retry_while_unavailable, wait_for_first
-from consentry.transport.hedging import hedge
+from consentry.transport.hedging import call_until_unreachable, hedge
 from consentry.wire.records import get_slot_key
 from consentry.wire.runs import (
     Outcome,
@@ -121,6 +121,7 @@ class Driver:
         # The result that will probably be committed. It is set only once.
         self.expected_result: ResultReference | None = None
         self.has_expected_result = asyncio.Event()
+        self.unanswered_nodes: set[NodeId] = set()  # Each may still be running an attempt.
         self._stored_at = -math.inf
         self._called_escrows: dict[str, None] = {}
         self._delegated_approvers: Sequence[str] = ()  # Those that an escrow is asking
@@ -459,8 +460,12 @@ class Driver:
                 delegation=delegation,
                 level_max=level_max,
             )
+            self.unanswered_nodes.add(node)
             try:
-                reply = await transport.call(node, request, EXECUTION_TIMEOUT_SECONDS)
+                reply = await call_until_unreachable(
+                    transport, node, request, EXECUTION_TIMEOUT_SECONDS
+                )
+                self.unanswered_nodes.discard(node)
             except RefusedError as error:
                 is_of_owner = (
                     error.reason is RefusalReason.QUOTA_EXCEEDED and error.member != escrow

@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 from tests.simulation.alliance.test_escrow_work import finish_run
 from tests.simulation.alliance.test_known_issues import list_links, submit_runs
 from tests.simulation.alliance.test_stages import wait_until
@@ -11,7 +13,8 @@ from tests.support.simulator.alliance.workload import ESCROW, OWNERS, REQUESTER
 from tests.support.simulator.runner import run_simulation
 
 
-def test_superseded_attempt_ends_once_its_run_is_ready(monkeypatch):
+@pytest.mark.parametrize(("is_cut_off", "seconds_max"), [(False, 0.1), (True, 30)])
+def test_superseded_attempt_ends_once_its_run_is_ready(is_cut_off, seconds_max, monkeypatch):
     compute, attempts = FakeWorkspace.compute, []
 
     async def delay_first_computation(workspace, job):
@@ -25,12 +28,12 @@ def test_superseded_attempt_ends_once_its_run_is_ready(monkeypatch):
             network, run = workload.world.network, workload.start(finish_run(workload))
             await wait_until(lambda: attempts)
             [(machine, _)] = attempts
-            network.cut_links = list_links(machine)
+            network.cut_links = list_links(machine) if is_cut_off else set()
             machine.pause()
             await run
             network.cut_links = set()
             machine.resume()
-            await asyncio.sleep(30)
+            await asyncio.sleep(seconds_max)
             return sum(not task.done() for _, task in attempts)
 
     monkeypatch.setattr(FakeWorkspace, "compute", delay_first_computation)

@@ -14,7 +14,7 @@ from consentry.escrow.stages.session import Session
 from consentry.escrow.stages.shuffle_blocks import ShuffleBlockStore
 from consentry.model.errors import OverloadedError
 from consentry.runtime import priority
-from tests.simulation.alliance.test_escrow_work import finish_run
+from tests.simulation.alliance.test_escrow_work import finish_run, slow_computations
 from tests.simulation.alliance.test_known_issues import submit_runs
 from tests.simulation.alliance.test_stages import slow_tasks, wait_until
 from tests.support.simulator.alliance.scenarios import start_workload
@@ -172,3 +172,16 @@ def test_concurrent_staged_runs_release_each_row_once(monkeypatch):
     slow_tasks(monkeypatch, 1)
     monkeypatch.setattr(priority, "_QUEUE_SIZE_PER_REQUESTER", 4)
     assert run_simulation(count_releases()) == pytest.approx(run_count)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_reset_of_a_drivers_connection_repeats_no_job(seed, monkeypatch):
+    computations = slow_computations(monkeypatch, 10)
+
+    async def run_scenario():
+        async with start_workload(seed, [ESCROW]) as workload:
+            LOADS["reset_executions"](workload.world, monkeypatch)
+            assert (await finish_run(workload)).state == "ready"
+            assert len(computations) == 1
+
+    run_simulation(run_scenario())

@@ -1,6 +1,7 @@
 """Pulls one stream from any replica of a member, and moves on from one that delivers nothing."""
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NoReturn, TypeVar
 
@@ -22,6 +23,8 @@ _EARLY_STALL_SECONDS = 3.5
 _SPOOL_SILENCE_SECONDS = 1.5
 _LAG_SECONDS, _LAG_SHARE = 1.0, 0.1
 _OVERLOAD_RETRY_COUNT_MAX = 400  # About five minutes. The attempt then returns its permits.
+
+_logger = logging.getLogger(__name__)
 
 
 class StreamStalledError(UnavailableError):
@@ -74,6 +77,15 @@ async def pull_from_replicas(
     early_deadline = loop.time() + _EARLY_STALL_SECONDS
 
     async def pull_from_node(node: NodeId) -> ResultT:
+        if node != ranked[0] and ranked[0] in running_nodes:
+            cause = (
+                "stalls"
+                if stalls[ranked[0]].is_set()
+                else "lags"
+                if has_lagged.is_set()
+                else "is suspected"
+            )
+            _logger.info("also pulling from %s, since %s %s", node, ranked[0], cause)
         stalls[node].clear()
         stalls[node].is_receiving = False
         running_nodes.add(node)
