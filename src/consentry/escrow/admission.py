@@ -31,6 +31,9 @@ _USED_BYTES_PER_INPUT_BYTE = 2
 _SLOT_BYTES_MIN = 128 << 20
 # Once a job or task has held memory for this long, other runs may use the spare memory.
 _LONG_JOB_SECONDS = 5.0
+# Once every holder of memory has run for this long, one job of another requester joins them.
+_STALLED_MEMORY_SECONDS = 2 * _LONG_JOB_SECONDS
+_STALL_CHECK_INTERVAL_SECONDS = 1.0
 
 
 @dataclass(frozen=True)
@@ -155,6 +158,7 @@ class Reservation:
     def release(self) -> None:
         """Return every share. The reservation can be used again."""
         self._admission.memory_grants.pop(self, None)
+        self._admission.memory_holders.pop(self, None)
         for queue in list(self._weights):
             self._release(queue)
         self.record_staged_bytes(0)
@@ -162,19 +166,27 @@ class Reservation:
     async def _acquire_memory(self, memory_bytes: int, share_bytes: int) -> int:
         """Return `memory_bytes` with `share_bytes` of the queue, or less with spare memory."""
         admission, loop = self._admission, asyncio.get_running_loop()
+        spare_bytes = min(memory_bytes, admission.spare_memory.capacity)
+
+        def record_holder(limit_bytes: int) -> int:
+            admission.memory_holders[self] = self._priority.requester, loop.time()
+            return limit_bytes
 
         async def acquire_main() -> int:
             await self._acquire(admission.memory, share_bytes, "memory_queue")
             admission.memory_grants[self] = self._priority, loop.time()
-            return memory_bytes
+            return record_holder(memory_bytes)
 
         async def acquire_spare() -> int:
             await admission.wait_for_long_job(self._priority)
-            spare_bytes = min(memory_bytes, admission.spare_memory.capacity)
             await self._acquire(admission.spare_memory, spare_bytes, "memory_queue")
-            return spare_bytes
+            return record_holder(spare_bytes)
 
-        return await wait_for_first([acquire_main(), acquire_spare()])
+        async def bypass_queues() -> int:  # The supervisor bounds the memory that jobs use.
+            await admission.wait_for_stalled_memory(self._priority.requester)
+            return record_holder(spare_bytes)
+
+        return await wait_for_first([acquire_main(), acquire_spare(), bypass_queues()])
 
     async def _acquire(self, queue: PrioritySemaphore, weight: int, phase: Phase) -> None:
         enter_phase(phase)
@@ -222,6 +234,8 @@ class Admission:
         # Beyond `limits.memory_bytes`, so that a runaway job does not block the other large ones.
         self.spare_memory = PrioritySemaphore(limits.memory_bytes // 4, exempt_count=1)
         self.memory_grants: dict[Reservation, tuple[Priority, float]] = {}  # Oldest first
+        # Of `memory`, `spare_memory` or neither, each with its requester and start time
+        self.memory_holders: dict[Reservation, tuple[str, float]] = {}
         self._reservations: set[Reservation] = set()
 
     def get_load(self) -> int:
@@ -245,6 +259,15 @@ class Admission:
             if (delay_seconds := next(times, now) + _LONG_JOB_SECONDS - now) <= 0:
                 return
             await asyncio.sleep(max(delay_seconds, _LONG_JOB_SECONDS / 100))
+
+    async def wait_for_stalled_memory(self, requester: str) -> None:
+        """Return once only long jobs hold memory, and none of them is `requester`'s."""
+        while True:
+            await asyncio.sleep(_STALL_CHECK_INTERVAL_SECONDS)
+            latest_time = asyncio.get_running_loop().time() - _STALLED_MEMORY_SECONDS
+            holders = self.memory_holders.values()
+            if all(name != requester and time <= latest_time for name, time in holders):
+                return
 
     @contextmanager
     def create_reservation(self, requester: str | Priority) -> Iterator[Reservation]:

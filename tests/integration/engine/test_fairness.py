@@ -7,6 +7,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from consentry.escrow.compute.pools import ComputePools
 from consentry.escrow.compute.runner import JobRunner
 from consentry.ir.plan import PlanRequest
 from consentry.model.encoding import encode
@@ -31,11 +32,14 @@ def shorten_waits(monkeypatch):
     monkeypatch.setattr("consentry.escrow.compute.memory_retries._LOCK_TIMEOUT_SECONDS", 0.1)
 
 
-def test_endless_jobs_of_three_analysts_yield_to_a_fourth(run_scenario):
+@pytest.mark.parametrize("pool", ["small_pool", "medium_pool", "large_pool"])
+def test_endless_jobs_of_three_analysts_yield_to_a_fourth(run_scenario, monkeypatch, pool):
+    monkeypatch.setattr(ComputePools, "_choose_pool", lambda self, _: getattr(self, pool))
+
     @run_scenario(job_count=1)
     async def _(escrow, owner):
         write_numbers(owner)
-        slots = escrow.engine.get_queues()["workers"]
+        slots = escrow.engine.get_queues()[pool.replace("pool", "workers").removeprefix("small_")]
         async with open_workspace(escrow) as workspace, asyncio.timeout(TIMEOUT_SECONDS):
             job = await stage_job(escrow, [owner], workspace, ENDLESS_SQL)
             jobs = [replace(job, requester=requester) for requester in REQUESTERS]
