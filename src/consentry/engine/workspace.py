@@ -44,7 +44,7 @@ class AttemptWorkspace:
         self._parts: dict[str, SegmentFile] = {}
         self._operations: dict[asyncio.Task[Any], None] = {}
         self._stream_resets: list[Callable[[], None]] = []
-        self._part_counts: Counter[io.FileIO] = Counter()  # The buckets of a task share one file
+        self._part_counts: Counter[io.FileIO] = Counter()  # Parts of a task or stream share files
         self._part_ids = count()
         self._is_closed = False
 
@@ -55,8 +55,9 @@ class AttemptWorkspace:
         input_count: int = 1,
         is_large: bool = False,
         stalled: asyncio.Event | None = None,
+        file_count: int = 1,
     ) -> StagedStream:
-        staging = self._stage_stream(node, request, input_count, is_large, stalled)
+        staging = self._stage_stream(node, request, input_count, is_large, stalled, file_count)
         return await self._run_operation(staging)
 
     async def merge_outputs(
@@ -166,6 +167,7 @@ class AttemptWorkspace:
         input_count: int,
         is_large: bool,
         stalled: asyncio.Event | None,
+        file_count: int,
     ) -> StagedStream:
         stream_bytes = 0
 
@@ -187,6 +189,7 @@ class AttemptWorkspace:
                         set_stream_bytes,
                         self._register_reset,
                         stalled,
+                        file_count,
                     )
                     parts = tuple(map(self._add_part, stream.inputs))
                     set_stream_bytes(sum(data.byte_count for data in stream.inputs))

@@ -155,6 +155,7 @@ class StreamClient:
         on_progress: Callable[[int], None],
         register_reset: Callable[[Callable[[], None]], AbstractContextManager[None]],
         stalled: asyncio.Event | None = None,
+        file_count: int = 1,
     ) -> ReceivedStream:
         """Stage one stream. If this raises or is cancelled, the stream can deliver nothing more.
 
@@ -168,7 +169,8 @@ class StreamClient:
         with contextlib.closing(monitor):
             connection = monitor.connection = await self._acquire_connection(node, is_large)
             detector.record_connection()
-            arguments = (connection.connection_id, request, input_count, self._spill_directory)
+            directory = self._spill_directory
+            arguments = (connection.connection_id, request, input_count, directory, file_count)
             with register_reset(partial(self._close, connection)):
                 data, error = await self._call_receiver(
                     connection, "streams.receiver:pull", arguments, _PullReply

@@ -18,14 +18,17 @@ from consentry.streams import protocol as wire
 from consentry.streams.sockets import HANDSHAKE_TIMEOUT_SECONDS
 from consentry.streams.spool import Spool
 from consentry.wire.versions import SUPPORTED_VERSIONS
-from consentry.workers.messages import ReceivedStream, Segment
+from consentry.workers.messages import ReceivedStream, Segment, SegmentFile
 
 _connections = wire.ConnectionTable()
 
 
 class _Staging:
-    def __init__(self, directory: str, input_count: int) -> None:
-        self.spools = [Spool(directory) for _ in range(input_count)]
+    def __init__(self, directory: str, input_count: int, file_count: int = 1) -> None:
+        self.spools = [Spool(directory) for _ in range(min(file_count, input_count))]
+        self._input_spools = [
+            self.spools[index * len(self.spools) // input_count] for index in range(input_count)
+        ]
         self._input_index = self._segment_count = 0
 
     def start_segment(self, input_index: int, segment: Segment) -> None:
@@ -36,13 +39,16 @@ class _Staging:
             raise ValueError(f"a segment's checksum has more than {BLOCK_CHECKSUM_BYTES} bytes")
         if self._segment_count >= wire.SEGMENT_COUNT_MAX:
             raise ValueError(f"the stream has more than {wire.SEGMENT_COUNT_MAX} segments")
-        if not 0 <= input_index < len(self.spools):
+        if not 0 <= input_index < len(self._input_spools):
             raise ValueError(f"input_index={input_index} was not requested")
         self._input_index, self._segment_count = input_index, self._segment_count + 1
-        self.spools[input_index].start_segment(segment)
+        self._input_spools[input_index].start_segment(segment, input_index)
 
     def write(self, data: memoryview) -> None:
-        self.spools[self._input_index].write(data)
+        self._input_spools[self._input_index].write(data)
+
+    def list_inputs(self) -> list[SegmentFile]:
+        return [spool.get_contents(index) for index, spool in enumerate(self._input_spools)]
 
     def close(self) -> None:
         for spool in self.spools:
@@ -89,11 +95,11 @@ async def report_progress(connection_id: int) -> AsyncIterator[tuple[int, float]
 
 
 async def pull(
-    connection_id: int, request: bytes, input_count: int, directory: str
+    connection_id: int, request: bytes, input_count: int, directory: str, file_count: int = 1
 ) -> tuple[ReceivedStream | None, ErrorInfo | None]:
     """Return the staged stream or the owner's error. After either the connection is reusable."""
     connection = _connections.get(connection_id)
-    staging = connection.sink = _Staging(directory, input_count)
+    staging = connection.sink = _Staging(directory, input_count, file_count)
     digest = connection.digest = wire.StreamDigest()
     connection.received_bytes = 0
     connection.write_message(wire.StreamRequest(SUPPORTED_VERSIONS, request))
@@ -116,6 +122,4 @@ async def pull(
     if message.estimates:
         staging.close()
         return ReceivedStream([], message.estimates), None
-    return ReceivedStream(
-        [spool.get_contents() for spool in staging.spools], (), message.keys
-    ), None
+    return ReceivedStream(staging.list_inputs(), (), message.keys), None

@@ -274,11 +274,13 @@ class Workspace(Protocol):
         input_count: int = 1,
         is_large: bool = False,
         stalled: asyncio.Event | None = None,
+        file_count: int = 1,
     ) -> StagedStream:
         """Send `request` on a data connection to `node`, and stage the stream that it returns.
 
         `is_large` says that the stream may be long, and must not share a worker with short ones.
         `stalled` is set while neither rows nor heartbeats arrive, and the pull then continues.
+        Consecutive inputs share each of `file_count` files, which is freed with its last input.
         Raises the `ConsentryError` of the owner's handler, `DiskWriteError` if this node cannot
         store the stream, `RefusedError` past the job's disk or time limit, or `UnavailableError`
         for a broken stream. Cancellation resets the connection and discards the partial data.

@@ -1,5 +1,7 @@
 """Hash buckets at an owner, and the tasks of stages at an escrow."""
 
+import os
+
 import duckdb
 import pytest
 from msgspec.structs import replace
@@ -12,6 +14,7 @@ from consentry.ir.stages import TASK_INDEX_PARAMETER, find_block_indexes
 from consentry.model.encoding import decode, encode
 from consentry.model.errors import ConflictError, RefusedError
 from consentry.owner.scan.scanners import Scanners
+from consentry.streams.receiver import _Staging
 from consentry.workers.interface import BucketHash, Job, Partition, Relation, StagedInput
 from tests.support.engine import create_scan, open_workspace, read_result
 from tests.support.task_graphs import create_stage, describe_job
@@ -83,6 +86,34 @@ def test_owner_scans_once_for_all_buckets(run_scenario, monkeypatch):
                 assert await query_parts(escrow, workspace, [part], COLUMNS, sql) == expected
             await pull_buckets(workspace, owner, [0])  # The spool ended with its last bucket.
             assert len(scans) == 2
+
+
+@pytest.mark.parametrize("row_count", [9000, 900_000])  # In memory, and on the disk
+@pytest.mark.parametrize("file_count", [1, 3])
+def test_buckets_of_a_stream_share_files(run_scenario, row_count, file_count):
+    rows_sql, buckets = f"SELECT range AS n FROM range({row_count})", [2, 0, 3, 1]
+
+    @run_scenario()
+    async def _(escrow, owner):
+        async with open_workspace(escrow) as workspace:
+            serve_buckets(owner, rows_sql, NUMBERS)
+            stream = await workspace.pull(owner.node, encode(buckets), 4, file_count=file_count)
+            assert len({workspace._get_part(part).file for part in stream.parts}) == file_count
+            for bucket, part in zip(buckets, stream.parts, strict=True):
+                [(expected,)] = duckdb.sql(
+                    CHECKSUM_SQL.format(f"(FROM ({rows_sql}) WHERE hash(n) % 4 = {bucket})")
+                ).fetchall()
+                sql = CHECKSUM_SQL.format("r")
+                assert await query_parts(escrow, workspace, [part], NUMBERS, sql) == expected
+                workspace.delete_parts([part])
+
+
+def test_stream_of_many_buckets_holds_few_descriptors(tmp_path):
+    initial_count = len(os.listdir("/proc/self/fd"))
+    staging = _Staging(str(tmp_path), input_count=128)
+    descriptor_count = len(os.listdir("/proc/self/fd")) - initial_count
+    staging.close()
+    assert descriptor_count <= 16
 
 
 def test_owner_with_another_hash_function_sends_no_bucket(run_scenario):

@@ -121,7 +121,10 @@ class BucketLoader:
     ) -> StagedStream:
         transport, held = self._resources.transport, self._execution.held
         payload = await encrypt_request(transport, held, node, request, stalled)
-        stream = await self._execution.workspace.pull(node, payload, bucket_count, True, stalled)
+        file_count = _count_files(source.byte_count * bucket_count // self._layout.bucket_count)
+        stream = await self._execution.workspace.pull(
+            node, payload, bucket_count, True, stalled, file_count
+        )
         if stream.estimates:
             raise UnavailableError(f"{node} sent an estimate instead of buckets")
         self._node_indexes[source] = node.index

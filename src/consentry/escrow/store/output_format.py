@@ -54,12 +54,12 @@ def merge_outputs(
     directory: str,
 ) -> MergeReply:
     """Return each input to which `outputs` add rows, with all its segments in part order."""
-    merged = {}
+    spool, merged_indexes = Spool(directory), []
     for input_index, data in enumerate(inputs):
         held = {o.part_number: i for i, o in enumerate(outputs) if o.input_index == input_index}
         if not held:
             continue
-        spool, sent = Spool(directory), _group_by_part(data)
+        sent = _group_by_part(data)
         for number in sorted(held.keys() | sent.keys()):
             segments = _read_segments(data.file, sent.get(number, ()))
             if number in held:
@@ -70,12 +70,13 @@ def merge_outputs(
             try:
                 for segment, segment_data in segments:
                     # The part may have had another number in the stream that first sent it.
-                    spool.start_segment(msgspec.structs.replace(segment, part_number=number))
+                    numbered = msgspec.structs.replace(segment, part_number=number)
+                    spool.start_segment(numbered, input_index)
                     spool.write(memoryview(segment_data))
             except OSError as error:
                 raise DiskWriteError(f"cannot stage retained rows: {error.strerror}") from None
-        merged[input_index] = spool.get_contents()
-    return MergeReply(merged)
+        merged_indexes.append(input_index)
+    return MergeReply({index: spool.get_contents(index) for index in merged_indexes})
 
 
 def _group_by_part(data: SegmentFile) -> dict[int, list[tuple[Segment, int]]]:

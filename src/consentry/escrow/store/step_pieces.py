@@ -159,7 +159,9 @@ class StepPieces:
         self, workspace: Workspace, holder: NodeId, request: StreamRequest, input_count: int
     ) -> tuple[SpooledInput, ...]:
         async def pull_from_node(node: NodeId, stalled: asyncio.Event) -> StagedStream:
-            return await workspace.pull(node, encode(request), input_count, True, stalled)
+            # A worker reads each copy as a whole file.
+            payload = encode(request)
+            return await workspace.pull(node, payload, input_count, True, stalled, input_count)
 
         async def watch_holder() -> NoReturn:
             await wait_until_unreachable(self._resources.transport, [holder], _SILENCE_SECONDS)

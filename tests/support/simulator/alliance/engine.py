@@ -58,7 +58,7 @@ class FakeWorkspace:
         self._is_closed = False
         self._attached = []  # The results that the attempt has read
 
-    async def pull(self, node, request, input_count=1, is_large=False, stalled=None):
+    async def pull(self, node, request, input_count=1, is_large=False, stalled=None, file_count=1):
         self._verify_open()
         stream = Stream(self.machine, self._world.machines[node], request, stalled)
         self.streams.append(stream)
