@@ -160,7 +160,10 @@ class Ledger(Protocol):
         """
 
     def expedite_operations(self) -> AbstractContextManager[None]:
-        """Return a context during which this node sends each operation at once to all replicas."""
+        """Return a context in which each operation is sent at once, and to all replicas.
+
+        It covers the calling task and those that it starts, until it ends.
+        """
 
     def get_local(self, key: str) -> Record | None:
         """Return the local replica's record. Absence proves nothing."""

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from contextvars import ContextVar
 
 from consentry.ledger.archive.reader import ArchiveFileError
 from consentry.ledger.interface import Record
@@ -31,6 +32,9 @@ HEDGE_SECONDS = 0.02
 COPY_DELAY_SECONDS = 1.0
 _LOAD_SAMPLE_SECONDS = 1.0  # How long a peer's reply time says something about the load
 
+# Identifies each `expedite_rounds` of this task and of those that started it. Some may have ended.
+_task_scopes: ContextVar[tuple[object, ...]] = ContextVar("task_scopes", default=())
+
 
 class Quorum:
     """The lowest-numbered majority of the nodes is preferred. It is also the one fast quorum."""
@@ -48,20 +52,23 @@ class Quorum:
         # The send time of each open round, and the channels that have not been given it.
         self._spares: dict[Round, tuple[float, list[Channel]]] = {}
         self._is_flush_scheduled = False
-        self._expedited_count = 0
-        self._is_next_round_expedited = False
+        self._expedited_scopes: dict[object, bool] = {}  # Whether each has started a round
+        self._expedited_rounds: set[Round] = set()  # Of `_unsent`
         self._timer: asyncio.TimerHandle | None = None
         self._copy_timer: asyncio.TimerHandle | None = None
 
     @contextmanager
     def expedite_rounds(self) -> Iterator[None]:
-        self._expedited_count += 1
-        self._is_next_round_expedited = True
+        """Other tasks' rounds stay ordinary, or they would fill the additional batches."""
+        _task_scopes.set((*self._list_task_scopes(), scope := object()))
+        self._expedited_scopes[scope] = False
         try:
             yield
         finally:
-            self._expedited_count -= 1
-            self._is_next_round_expedited = False
+            del self._expedited_scopes[scope]
+
+    def _list_task_scopes(self) -> list[object]:
+        return [scope for scope in _task_scopes.get() if scope in self._expedited_scopes]
 
     def has_lost_majority(self) -> bool:
         now, load_seconds = self._loop.time(), self._get_load_seconds()
@@ -151,8 +158,10 @@ class Quorum:
         if round_.future.done():
             return
         self._unsent.append(round_)
-        if self._is_next_round_expedited:  # Usually the round that the context was entered for
-            self._is_next_round_expedited = False
+        if scopes := self._list_task_scopes():
+            self._expedited_rounds.add(round_)
+        if scopes and not self._expedited_scopes[scopes[-1]]:  # Later ones often come in groups.
+            self._expedited_scopes[scopes[-1]] = True
             self._flush()
         elif is_urgent:
             self._schedule_flush()
@@ -191,22 +200,26 @@ class Quorum:
         rounds, self._unsent = self._unsent, []
         peer_count = self.majority - 1 if self._store.commits.error is None else self.majority
         ranked = self._channels
-        if self._expedited_count:  # The preferred replicas are also the busiest.
-            peer_count = len(ranked)
-        elif any(round_.is_fast for round_ in rounds):
+        expedited_rounds, self._expedited_rounds = self._expedited_rounds, set()
+        if any(round_.is_fast for round_ in rounds):
             # The voters also need the records on which the proposals depend.
             peer_count = max(peer_count, len(self._fast_channels))
         elif not self._are_responsive(ranked[:peer_count], now):
             load_seconds = self._get_load_seconds()
             ranked = sorted(ranked, key=lambda channel: channel.get_penalty(now, load_seconds))
         preferred, spares = ranked[:peer_count], ranked[peer_count:]
+        expedited_channels: set[Channel] = set()
         for round_ in rounds:
-            self._spares[round_] = (now, spares)
-            for channel in self._fast_channels if round_.is_fast else preferred:
+            is_expedited = round_ in expedited_rounds  # The preferred replicas are the busiest.
+            self._spares[round_] = (now, [] if is_expedited else spares)
+            channels = ranked if is_expedited else preferred
+            for channel in self._fast_channels if round_.is_fast else channels:
                 channel.rounds.append(round_)
+                if is_expedited:
+                    expedited_channels.add(channel)
         for channel in ranked:
             if channel.rounds:
-                channel.send_batch(is_expedited=bool(self._expedited_count))
+                channel.send_batch(is_expedited=channel in expedited_channels)
         self._store.commits.request_sync()
         if self._spares:
             self._start_timer()
