@@ -33,7 +33,8 @@ _WRITE_TIMEOUT_SECONDS = 120.0
 @router.route("GET", "/v1/tables")
 async def list_tables(call: Call) -> list[TableInfo]:
     """List the member's own tables, with their current snapshots and this node's key indexes."""
-    return await call.context.tables.describe_tables()
+    with call.context.ledger.expedite_operations():  # A client starts each load with this.
+        return await call.context.tables.describe_tables()
 
 
 @router.route("POST", "/v1/table-parts", roles=LOADING_ROLES, request_media_type=PARQUET_MEDIA_TYPE)
@@ -43,9 +44,10 @@ async def upload_part(call: Call, table: Name | None = None) -> UploadedPart:
     Only `table` can load it. Without `table`, any table can, and until then any purge deletes it.
     """
     _check_part_size(byte_count := call.request.content_length or PART_BYTES_MAX)
-    part = await call.context.tables.upload_part(
-        call.user, iter_body(call.request), call.outcome, table, byte_count
-    )
+    with call.context.ledger.expedite_operations():
+        part = await call.context.tables.upload_part(
+            call.user, iter_body(call.request), call.outcome, table, byte_count
+        )
     if call.request.transport is None:  # The client has continued at another node.
         await call.context.tables.discard_part(part.part_id)
     return part
@@ -60,7 +62,8 @@ async def delete_parts(call: Call, body: PartDeletionRequest) -> None:
 @router.route("POST", "/v1/tables/{name}/loads", roles=LOADING_ROLES)
 async def load_table(call: Call, name: str, body: LoadRequest) -> TableInfo:
     """Atomically append or upsert uploaded parts, or replace a table's contents with them."""
-    table = await call.context.tables.load_table(call.user, name, body, call.outcome)
+    with call.context.ledger.expedite_operations():
+        table = await call.context.tables.load_table(call.user, name, body, call.outcome)
     if body.mode != "append":
         await call.context.services.witnesses.publish()
     await call.context.services.catalog.announce_load(table)
