@@ -114,15 +114,21 @@ class Coverage:
         on_page: Callable[[], object] = bool,
     ) -> RevocationPreview:
         """Return the approved and the pending contracts that a revocation of `target` ends."""
-        families = await list_covered_contracts(self._resources, target, on_page)
+
+        async def list_pending_titles() -> dict[str, str]:
+            entries = self.iter_pending(target.scope)
+            return {entry.contract_id: entry.contract.title async for entry in entries}
+
+        pending_task = asyncio.create_task(list_pending_titles())
+        try:
+            families = await list_covered_contracts(self._resources, target, on_page)
+            pending = await pending_task
+        finally:
+            pending_task.cancel()
         titles: dict[str, str] = {}
         for items in families.values():  # A standing contract stands for its children.
             listed = [item for item in items if not item.is_child] or items
             titles |= {item.contract_id: item.title for item in listed}
-        pending = {
-            entry.contract_id: entry.contract.title
-            async for entry in self.iter_pending(target.scope)
-        }
         approved = {
             contract_id: title
             for contract_id, title in titles.items()

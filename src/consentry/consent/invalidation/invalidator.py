@@ -91,6 +91,8 @@ class Invalidator:
                 random, lambda: self._record_change(invalidation)
             )
         recorded_at = get_time()
+        if invalidation.create_notifications is not None:  # This renews the list's lease.
+            resources.tasks.start(resources.webhook_list.list_webhooks())
         closer = PermitCloser(resources, self._contracts, self._index, permits, purpose=description)
         invalidation.closer, invalidation.permit_count = closer, len(permits)
         # A restored ledger has forgotten permits, and a witness reveals a later rollback.

@@ -114,8 +114,8 @@ class Revocations:
         resources, request = self._resources, _Request()
 
         async def create_revocation() -> Record:
-            await self._coverage.check_scope(scope, is_in_advance=is_in_advance)
-            target, last_record = await self._read_scope(scope)
+            check = self._coverage.check_scope(scope, is_in_advance=is_in_advance)
+            _, (target, last_record) = await asyncio.gather(check, self._read_scope(scope))
             repetition_count = 0
             if last_record is not None and last_record.key == target.revocation_key:
                 # Its key follows that of any reinstatement that is based on the last revocation.
