@@ -76,8 +76,12 @@ async def reconnect_running_node_after_forced_recovery(seed):
     scenario.isolate()
     scenario.delays = {(2, index, LedgerListLog): 1.0 for index in (0, 1)}
     scenario.start_operation(2, lambda ledger: ledger.append(ABANDONED))
-    with contextlib.suppress(GuardError), first.ledger.expedite_operations():
-        await append(first, [], ["policy/2"])
+
+    async def check_guard(ledger):
+        with contextlib.suppress(GuardError), ledger.expedite_operations():
+            await ledger.append([], ["policy/2"])
+
+    await first.process.create_task(check_guard(first.ledger))
     await asyncio.sleep(2)
     await verify_current_history(scenario)
     assert last.replacement_count == 1

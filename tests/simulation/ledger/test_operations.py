@@ -300,3 +300,29 @@ async def test_idle_replicas_free_their_memory_and_survive_a_power_loss(scenario
     for machine in scenario.machines[:3]:
         machine.crash(is_power_loss=True)
         assert machine.disk.image.list_keys("key/") == [record.key for record in records]
+
+
+@simulate
+async def test_expedited_operations_wait_for_no_ordinary_batch(scenario):
+    machine, loop, round_trip_seconds = scenario.machines[0], asyncio.get_running_loop(), 0.1
+    machine.world.network.draw_latency = lambda: round_trip_seconds / 2
+
+    async def start_ordinary_appends():
+        for record in create_records(500, "ordinary/"):
+            call(machine, "append", [record])
+            await asyncio.sleep(0.005)
+
+    async def time_expedited_appends():
+        durations = []
+        with machine.ledger.expedite_operations():
+            for index, record in enumerate(create_records(10)):
+                await asyncio.sleep(0.01 * index)
+                start_time = loop.time()
+                await machine.ledger.append([record])
+                durations.append(loop.time() - start_time)
+        return max(durations)
+
+    traffic = asyncio.create_task(start_ordinary_appends())
+    await asyncio.sleep(0.5)
+    assert await machine.process.create_task(time_expedited_appends()) < 1.1 * round_trip_seconds
+    await traffic
