@@ -49,6 +49,8 @@ ResultT = TypeVar("ResultT")
 _PLAN_CACHE_BYTES = 4 << 20
 _TASK_WORKER_COUNT = 4
 _TASK_IDLE_TIMEOUT_SECONDS = 5.0
+# These read and write the member's own tables. Analysts' frames and results cannot delay them.
+_TABLE_TASK_MODULES = ("tables.parquet_tasks:", "tables.mutation_tasks:", "tables.upsert_tasks:")
 
 _PRECONDITIONS = "policy.preconditions"  # Compiling a contract's CEL can take seconds.
 
@@ -63,8 +65,10 @@ class WorkerEngine:
         self._spawner = Spawner(config, fork_server)
         self._supervisor = Supervisor(config)
         self._planners = Planners(self._create_planner, config.idle_timeout_seconds)
-        self._task_workers = ExclusivePool(
-            lambda: self._spawner.spawn("task"), _TASK_WORKER_COUNT, _TASK_IDLE_TIMEOUT_SECONDS
+        spawn_task_worker = partial(self._spawner.spawn, "task")
+        self._task_workers, self._table_workers = (
+            ExclusivePool(spawn_task_worker, _TASK_WORKER_COUNT, _TASK_IDLE_TIMEOUT_SECONDS)
+            for _ in range(2)
         )
         self._plans = Memo(_PLAN_CACHE_BYTES)
         self._scanners = Scanners(environment.member, config, self._spawner, self._supervisor)
@@ -201,7 +205,9 @@ class WorkerEngine:
         self, function: str, arguments: tuple[object, ...], result_type: type[ResultT]
     ) -> ResultT:
         priority = Priority(get_current_requester())
-        async with self._task_workers.acquire(priority=priority) as worker:
+        is_table_task = function.startswith(_TABLE_TASK_MODULES)
+        pool = self._table_workers if is_table_task else self._task_workers
+        async with pool.acquire(priority=priority) as worker:
             return await worker.call(function, arguments, result_type)
 
     def serve_streams(self, handler: Callable[[OutgoingStream, bytes], Awaitable[None]]) -> None:

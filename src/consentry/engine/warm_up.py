@@ -18,6 +18,7 @@ _WORKER_MODULES = (
     "owner.scan.scanner",
     "streams.receiver",
     "streams.sender",
+    "tables.parquet_tasks",
 )
 _SQL = """
 SELECT a.range AS id, sum(b.range * 0.5) AS total, min(now())::VARCHAR AS time

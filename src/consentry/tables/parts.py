@@ -51,7 +51,7 @@ ResultT = TypeVar("ResultT")
 
 _TASK_MODULE = "tables.parquet_tasks"
 _READ_BATCH_SIZE = 500
-# Scans and rewrites leave one of the engine's task workers to the uploads.
+# Scans and rewrites leave one of the engine's workers for tables to the uploads.
 _UPKEEP_TASKS_MAX = 3
 _STATISTICS_CACHE_BYTES = 16 << 20
 _CACHE_ENTRY_BYTES = 256

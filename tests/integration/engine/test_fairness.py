@@ -4,6 +4,7 @@ import asyncio
 import os
 from unittest import mock
 
+import duckdb
 import pytest
 from msgspec.structs import replace
 
@@ -153,6 +154,27 @@ def test_long_tasks_of_one_user_do_not_block_those_of_another(
             async with asyncio.timeout(20):
                 await run_task("engine.worker_main:answer_ping", (), object)
         assert len(list_workers("task")) <= 5
+        assert not any(call.done() for call in calls)
+        for call in calls:
+            call.cancel()
+        await asyncio.wait(calls)
+
+
+def test_tasks_of_many_analysts_do_not_block_an_upload(run_scenario, list_workers, tmp_path):
+    os.mkfifo(fifo_path := tmp_path / "fifo")  # Opening it blocks.
+    duckdb.sql("SELECT 1 AS id").write_parquet(part_path := str(tmp_path / "part.parquet"))
+
+    @run_scenario()
+    async def _(escrow, owner):
+        run_task, calls = owner.engine.run_task, []
+        for index in range(16):
+            with attribute_work(f"bank_01/{index}"):
+                arguments = str(fifo_path), str(tmp_path)
+                call = run_task("tables.frame_tasks:convert_frame", arguments, object)
+                calls.append(asyncio.create_task(call))
+        await wait_until(lambda: len(list_workers("task")) >= 4)
+        async with asyncio.timeout(20):
+            await run_task("tables.parquet_tasks:describe_part", (part_path,), object)
         assert not any(call.done() for call in calls)
         for call in calls:
             call.cancel()
