@@ -11,16 +11,20 @@ import pytest
 from consentry.owner.scan import transfer
 from consentry.owner.scan.tasks import ScanTask
 from consentry.runtime.priority import Priority
+from consentry.workers.interface import BucketHash
 
 SCAN = SimpleNamespace(
-    requester="bank_01/analyst", part_range_count=1, bucket_hash=object(), created_at=0
+    requester="bank_01/analyst",
+    part_range_count=1,
+    bucket_hash=BucketHash("0", 160, ""),
+    created_at=0,
 )
 
 
 @pytest.fixture
 def send_rows(monkeypatch):
     """Return a function that runs three bulk tasks, and returns the order of their outputs."""
-    tasks = [ScanTask(index, SCAN, 1 << 30, 1) for index in range(3)]
+    tasks = [ScanTask(index, SCAN, 1 << 28, 1) for index in range(3)]
     monkeypatch.setattr(transfer, "list_scan_tasks", lambda _: tasks)
     monkeypatch.setattr(transfer, "_STALL_CHECK_SECONDS", 0.01, raising=False)
 
@@ -80,3 +84,16 @@ def test_bulk_stream_that_waits_behind_others_stays_with_the_bulk_scanners(send_
         await consume(create_output(), False)
 
     assert send_rows(read_segments, bulk_progress_time=math.inf) == [0, 1, 2]
+
+
+@pytest.mark.parametrize(("bucket_count", "expected"), [(40, False), (80, True)])
+def test_small_input_of_stages_is_bulk_only_in_a_large_run(
+    send_rows, monkeypatch, bucket_count, expected
+):
+    monkeypatch.setattr(SCAN, "bucket_hash", BucketHash("0", bucket_count, ""))
+
+    async def read_segments(task, _, consume, *, is_bulk, is_compressed):
+        assert is_bulk == expected
+        await consume(create_output(), False)
+
+    assert send_rows(read_segments) == [0, 1, 2]

@@ -24,6 +24,7 @@ from consentry.workers.interface import Scan
 from consentry.workers.messages import MemoryLimitError, OutgoingSegment, SegmentFile
 
 _BULK_BYTES_MIN = 192 << 20  # Of all of the owner's part ranges
+_BULK_BUCKET_COUNT_MIN = 41  # Then all of the run's inputs have several gigabytes
 _UNQUEUED_BYTES_MAX = 256 << 10  # Less than a round trip of the link's time
 # In the sender, a batch overtakes this many earlier ones of a stream of twice its size.
 _OVERTAKEN_BATCH_COUNT = 6
@@ -66,7 +67,10 @@ class Transfer:
         self._pending = deque(list_scan_tasks(scans))
         self._running: deque[tuple[_RunningTask, asyncio.Task[None]]] = deque()
         self._ranks = StreamRanks(scans[0], self._pending, writer.priority)
-        self._is_staged = scans[0].bucket_hash is not None
+        bucket_hash = scans[0].bucket_hash
+        self._has_large_run = bool(
+            bucket_hash and bucket_hash.bucket_count >= _BULK_BUCKET_COUNT_MIN
+        )
         self._is_sequential = (
             sum(task.cost for task in self._pending) < get_thresholds().parallel_scan_cost_min
         )
@@ -77,7 +81,7 @@ class Transfer:
 
     @property
     def _is_bulk(self) -> bool:
-        return self._is_staged or self._ranks.output_bytes >= _BULK_BYTES_MIN
+        return self._has_large_run or self._ranks.output_bytes >= _BULK_BYTES_MIN
 
     async def send_rows(self) -> None:
         """Raises the errors of `OutgoingStream.send`. Cancellation kills the running scans."""
