@@ -91,6 +91,45 @@ def test_lost_node_costs_only_its_own_buckets(seed, monkeypatch):
     run_simulation(run_scenario())
 
 
+@pytest.mark.parametrize("seed", SEEDS[:6])
+@pytest.mark.parametrize("event", ["none", "ignored_cancellation", "crash"])
+def test_other_nodes_finish_the_tasks_of_a_slow_node(seed, event, monkeypatch, caplog):
+    """A node of 0.6.0 ignores a cancellation. The crash is that of a node that ran a backup."""
+    compute_task, delayed, cancelled = FakeWorkspace.compute_task, [], []
+
+    async def compute_slowly(workspace, job, task):
+        is_slow = workspace.machine.node.index == seed % 3
+        if is_slow and job.task.name == "_join":
+            delayed.append(task)
+            try:
+                await asyncio.sleep(60)
+            except asyncio.CancelledError:
+                cancelled.append(task)
+                raise
+        await asyncio.sleep(1)
+        return await compute_task(workspace, job, task)
+
+    monkeypatch.setattr(FakeWorkspace, "compute_task", compute_slowly)
+    if event == "ignored_cancellation":
+        monkeypatch.setattr(Session, "cancel_task", lambda *_: None)
+
+    async def run_scenario():
+        async with start_workload(seed, [ESCROW], has_stages=True) as workload:
+            world, run = workload.world, workload.start(finish_run(workload))
+            await wait_until(lambda: delayed)
+            started_at = world.loop.now
+            if event == "crash":
+                await wait_until(lambda: cancelled)
+                world.list_machines(ESCROW)[(seed + 1) % 3].crash()
+            assert (await run).state == "ready"
+            if event == "none":
+                assert world.loop.now - started_at < 30
+            if event != "crash":
+                assert not [text for text in caplog.messages if "moving the tasks" in text]
+
+    run_simulation(run_scenario())
+
+
 @pytest.mark.parametrize("seed", SEEDS[:4])
 @pytest.mark.parametrize("action", ["cancel", "revoke"])
 def test_every_node_stops_its_tasks(seed, action, monkeypatch):

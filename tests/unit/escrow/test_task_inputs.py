@@ -3,6 +3,7 @@
 from itertools import pairwise
 
 from consentry.escrow.stages import scheduler
+from consentry.escrow.stages.balancing import Balancer
 from consentry.escrow.stages.execution_ids import format_task_key
 from consentry.escrow.stages.layout import ExecutionLayout
 from consentry.escrow.stages.messages import Location, ShuffleBlock, TaskOutput
@@ -22,7 +23,7 @@ from tests.support.task_graphs import create_stage
 BUCKET_COUNT = 16
 
 
-def create_graph(home, bucket_count=BUCKET_COUNT):
+def create_layout(bucket_count):
     names = ["fragment_buckets", "first", "second", "third"]
     stages = tuple(
         create_stage(name, (TaskInput(source, source, "hash", source),), "", (), name, False)
@@ -31,8 +32,11 @@ def create_graph(home, bucket_count=BUCKET_COUNT):
     tasks = (Exchange(FragmentLayout("fragment", (0,))), *stages)
     result = Compute("result", create_inputs("third"), ())
     graph = TaskGraph((), tasks, result, CheckResult(), bucket_count)
-    layout = ExecutionLayout("", "", {}, graph, None, 1, 1, ())
-    return Scheduler(layout, home, [home])
+    return ExecutionLayout("", "", {}, graph, None, 1, 1, ())
+
+
+def create_graph(home, bucket_count=BUCKET_COUNT):
+    return Scheduler(create_layout(bucket_count), home, [home], Balancer(8, lambda: 0))
 
 
 def test_task_lists_each_execution_behind_it_once():
@@ -47,7 +51,9 @@ def test_task_lists_each_execution_behind_it_once():
             for bucket in task.buckets:  # As if no buckets were grouped
                 key = format_task_key(task.name, bucket)
                 ids = dict(items) | ({} if task.name == "fragment_buckets" else {key: key})
-                graph.end_task(task, TaskOutput("", task.name, (bucket,), ids, key, home, (), {}))
+                graph.end_task(
+                    home, task, TaskOutput("", task.name, (bucket,), ids, key, home, (), {})
+                )
     assert (counts["second"], counts["third"]) == (BUCKET_COUNT, 2 * BUCKET_COUNT)
 
 
@@ -72,7 +78,9 @@ def test_scheduler_reads_the_execution_ids_of_an_output_a_bounded_number_of_time
             if task.name != "fragment_buckets":
                 ids[key] = key
             blocks = tuple(ShuffleBlock(bucket, "", 1) for bucket in range(BUCKET_COUNT))
-            graph.end_task(task, TaskOutput("", task.name, task.buckets, ids, key, home, blocks))
+            graph.end_task(
+                home, task, TaskOutput("", task.name, task.buckets, ids, key, home, blocks)
+            )
     assert sum(read_counts) <= 8 * BUCKET_COUNT**2
 
 
@@ -84,7 +92,9 @@ def test_node_has_a_bounded_number_of_started_tasks():
         started_counts.append(len(started))
         task, ended_count = started.pop(), ended_count + 1
         output_id = format_task_key(task.name, task.buckets[0])
-        graph.end_task(task, TaskOutput("", task.name, task.buckets, {}, output_id, home, blocks))
+        graph.end_task(
+            home, task, TaskOutput("", task.name, task.buckets, {}, output_id, home, blocks)
+        )
     assert graph.get_final_inputs() is not None
     assert ended_count > 2 * 128
-    assert max(started_counts) == scheduler._STARTED_TASK_COUNT_MAX
+    assert max(started_counts) == 12

@@ -24,6 +24,8 @@ GUARDED_ADDITIONS: dict[str, str] = {
     "NORMAL request JoinRun.layout.graph.result_check.partitioning.omitted_members": (
         "a node of version 6 refuses the run for such a row"
     ),
+    "NORMAL request CancelTask": "a node of version 6 finishes the task, and nobody reads it",
+    "NORMAL response CancelTask": "a node of version 6 finishes the task, and nobody reads it",
     "NORMAL request PreviewApprovals": "the caller treats a node of version 6 as silent",
     "NORMAL response PreviewApprovals": "the caller treats a node of version 6 as silent",
     "struct consentry.ledger.archive.format.Manifest.is_redacted": "only saves a second pass",

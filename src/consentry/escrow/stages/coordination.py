@@ -14,8 +14,10 @@ from consentry.consent.resources.data import EngineResources
 from consentry.consent.resources.peers import PeerResources
 from consentry.escrow.attempts import Execution
 from consentry.escrow.messages import EXECUTION_TIMEOUT_SECONDS, ExecuteRun
+from consentry.escrow.stages.balancing import Balancer
 from consentry.escrow.stages.layout import ExecutionLayout, list_saving_inputs
 from consentry.escrow.stages.messages import (
+    CancelTask,
     DeleteOutputs,
     EndSession,
     JoinReply,
@@ -44,6 +46,7 @@ _JOIN_WATCH_DELAY_SECONDS, _JOIN_SILENCE_SECONDS = 0.25, 1.2
 _RENEWAL_INTERVAL_SECONDS = 0.5
 _RENEWAL_WATCH_DELAY_SECONDS = 1.5
 _IMPAIRED_RENEWAL_COUNT_MAX = 4
+_OVERDUE_CHECK_SECONDS = 0.2
 
 _logger = logging.getLogger(__name__)
 
@@ -119,8 +122,9 @@ class _Coordinator:
         self._layout = layout
         self._local_session = local_session
         self._replies = replies
+        self._balancer = Balancer(local_session.slot_count, asyncio.get_running_loop().time)
         self._scheduler = Scheduler(
-            layout, local_session.location, [reply.location for reply in replies]
+            layout, local_session.location, [reply.location for reply in replies], self._balancer
         )
         self._final_names = {item.source_name for item in layout.graph.result.inputs}
         self._calls: dict[asyncio.Task[TaskOutput], tuple[Location, Task]] = {}
@@ -133,7 +137,8 @@ class _Coordinator:
             while (outputs := self._scheduler.get_final_inputs()) is None:
                 self._start_tasks()
                 running = [*self._calls, *self._watches.values()]
-                await asyncio.wait(running, return_when=asyncio.FIRST_COMPLETED)
+                timeout = _OVERDUE_CHECK_SECONDS if self._balancer.has_tasks else None
+                await asyncio.wait(running, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
                 self._accept_outcomes()
             return outputs
         except UnavailableError:
@@ -155,13 +160,13 @@ class _Coordinator:
                     self._scheduler.add_output(output)
                 else:
                     task = Task(output.name, output.buckets)
-                    self._scheduler.start_task(task)
+                    self._scheduler.start_task(location, task)
                     self._calls[tasks.start(self._local_session.store.copy_output(output))] = (
                         location,
                         task,
                     )
             for task in reply.tasks:
-                self._scheduler.start_task(task)
+                self._scheduler.start_task(location, task)
                 self._calls[tasks.start(self._run_task(location, task))] = location, task
 
     async def _renew_session(self, location: Location) -> None:
@@ -217,6 +222,8 @@ class _Coordinator:
     def _accept_outcomes(self) -> None:
         failures: dict[Location | None, BaseException | None] = {}
         for call in [call for call in self._calls if call.done()]:
+            if call not in self._calls:  # Another copy of its task has been accepted
+                continue
             (location, task), output = self._calls.pop(call), None
             try:
                 output = call.result()
@@ -228,11 +235,26 @@ class _Coordinator:
                 if location == self._local_session.location:
                     raise
                 failures[location] = error
-            self._scheduler.end_task(task, output)
+            if output is None:
+                self._scheduler.fail_task(location, task)
+            else:
+                for assignment in self._scheduler.end_task(location, task, output):
+                    self._cancel_task(*assignment)
         failures |= {key: watch.exception() for key, watch in self._watches.items() if watch.done()}
         for failed_location, cause in failures.items():
             if failed_location in self._watches:
                 self._remove_worker(failed_location, cause)
+
+    def _cancel_task(self, location: Location, task: Task) -> None:
+        for call, (other_location, other) in list(self._calls.items()):
+            if (other_location, other.name, other.buckets) == (location, task.name, task.buckets):
+                call.cancel()
+                del self._calls[call]
+        if location == self._local_session.location:
+            self._local_session.cancel_task(task.name, task.buckets)
+        else:
+            request = CancelTask(location.session_id, task.name, task.buckets)
+            self._resources.send_hint(location.node, request)
 
     def _remove_worker(self, location: Location, cause: BaseException | None) -> None:
         extra = {"run_id": self._layout.run_id}
@@ -241,5 +263,5 @@ class _Coordinator:
         self._resources.send_hint(location.node, EndSession(location.session_id))
         for call in [call for call, item in self._calls.items() if item[0] == location]:
             call.cancel()
-            self._scheduler.end_task(self._calls.pop(call)[1], None)
+            self._scheduler.fail_task(*self._calls.pop(call))
         self._scheduler.remove_worker(location)

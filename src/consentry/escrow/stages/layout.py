@@ -131,6 +131,11 @@ class ExecutionLayout(Struct, frozen=True):
         """Return whether the output stays in its task's bucket, so that a task has only one."""
         return stage.hash_sql is None and is_read_by_bucket(self.graph, stage.name)
 
+    def is_movable(self, stage: Compute) -> bool:
+        """Return whether any node may run its tasks. A step's pieces stay on their nodes."""
+        reads_step = any(item.source_name in self.saved_steps for item in stage.inputs)
+        return not (stage.is_single or stage.steps or reads_step)
+
     def get_block_bytes(self, stage: Compute, buckets: Sequence[int]) -> int:
         """Return `Partition.block_bytes`, at which a consumer's task can take a piece's buckets."""
         for consumer in self.graph.stages:

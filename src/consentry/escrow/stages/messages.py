@@ -92,6 +92,16 @@ class DeleteOutputs(Request[None], frozen=True):
     output_ids: tuple[str, ...]
 
 
+class CancelTask(Request[None], frozen=True):
+    """Another node has finished the task."""
+
+    tag = "CancelTask"
+    is_internal: ClassVar[bool] = True
+    session_id: str
+    name: str
+    buckets: tuple[int, ...]
+
+
 class EndSession(Request[None], frozen=True):
     tag = "EndSession"
     is_internal: ClassVar[bool] = True

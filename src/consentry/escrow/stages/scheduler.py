@@ -4,12 +4,12 @@ Work is derived from the final job backwards: a bucket is needed while a needed 
 output. So a lost output is computed again only if a consumer has not finished reading it.
 """
 
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator, Sequence
-from itertools import islice
 
 from msgspec.structs import replace
 
+from consentry.escrow.stages.balancing import Assignment, Balancer
 from consentry.escrow.stages.execution_ids import ExecutionIdIndex, format_task_key
 from consentry.escrow.stages.grouping import group_buckets
 from consentry.escrow.stages.layout import (
@@ -25,15 +25,17 @@ from consentry.protocol.merging import has_conflict
 # For each stage and node. Few transfers at a time make the buckets arrive in order.
 _LOADING_BUCKET_COUNT_MAX = 8  # More than a large source sends for one request, so requests overlap
 _STAGED_BUCKET_COUNT_MAX = 32  # Bounds the disk space of buckets that wait for a worker
-# For each node, of all stages. A started task has a call in flight, and copies of its inputs.
-_STARTED_TASK_COUNT_MAX = 32
 
-Assignment = tuple[Location, Task]
+_Groups = dict[Location, deque[Sequence[int]]]  # The buckets of ready tasks, the largest first
 
 
 class Scheduler:
     def __init__(
-        self, layout: ExecutionLayout, coordinator: Location, workers: Sequence[Location]
+        self,
+        layout: ExecutionLayout,
+        coordinator: Location,
+        workers: Sequence[Location],
+        balancer: Balancer,
     ) -> None:
         """`coordinator` holds the staged rows, and runs each single task and the final job."""
         self._layout = layout
@@ -43,7 +45,8 @@ class Scheduler:
         # Both by the name of a stage or fragment, and then by the bucket that a task consumes
         self._outputs: defaultdict[str, dict[int, TaskOutput]] = defaultdict(dict)
         self._running: defaultdict[str, set[int]] = defaultdict(set)
-        self._started: dict[tuple[str, int], Location] = {}  # Stages' tasks, by their first bucket
+        self._balancer = balancer
+        self._moved_buckets: dict[int, Location] = {}  # Where their latest local output is
         self._execution_ids: dict[str, str] = {}
         self._id_index = ExecutionIdIndex()  # Has the ids of `_outputs`
         self._block_bytes: dict[str, Counter[int]] = {}  # Caches `_sum_block_bytes`
@@ -81,20 +84,30 @@ class Scheduler:
         self._drop_spent_buckets(needed)
         assignments = []
         for assignment in self._iter_assignments(needed):
-            self.start_task(assignment[1])
+            self.start_task(*assignment)
             assignments.append(assignment)
         return assignments
 
-    def start_task(self, task: Task) -> None:
+    def start_task(self, location: Location, task: Task) -> None:
         self._running[task.name].update(task.buckets)
-        if (stage := self._layout.find_stage(task.name)) is not None:
-            self._started[task.name, task.buckets[0]] = self._get_location(stage, task.buckets[0])
+        if self._layout.find_stage(task.name) is not None:
+            self._balancer.add_task(location, task)
 
-    def end_task(self, task: Task, output: TaskOutput | None) -> None:
+    def fail_task(self, location: Location, task: Task) -> None:
+        self._balancer.remove_task(location, task)
+        if not self._balancer.is_started(task):
+            self._running[task.name].difference_update(task.buckets)
+
+    def end_task(self, location: Location, task: Task, output: TaskOutput) -> list[Assignment]:
+        """Return the other copies of `task`. The caller cancels them, and ignores their outcome."""
         self._running[task.name].difference_update(task.buckets)
-        self._started.pop((task.name, task.buckets[0]), None)
-        if output is None:
-            return
+        stage = self._layout.find_stage(task.name)
+        if stage is not None and self._layout.is_local(stage) and location in self._workers:
+            self._moved_buckets |= dict.fromkeys(() if stage.is_single else task.buckets, location)
+        self._replace_output(task, output)
+        return self._balancer.finish_task(location, task)
+
+    def _replace_output(self, task: Task, output: TaskOutput) -> None:
         keys = [format_task_key(task.name, bucket) for bucket in task.buckets]
         execution_ids = {
             key: output.execution_ids[key] for key in keys if key in output.execution_ids
@@ -124,6 +137,7 @@ class Scheduler:
         """Forget the outputs at `location`, and spread its buckets over the other workers."""
         self._workers = [item for item in self._workers if item != location] or [self._coordinator]
         self._remove_outputs(lambda output: output.location == location)
+        self._moved_buckets = {b: i for b, i in self._moved_buckets.items() if i != location}
         buckets = [bucket for bucket, item in enumerate(self._locations) if item == location]
         for index, bucket in enumerate(buckets):
             self._locations[bucket] = self._workers[index % len(self._workers)]
@@ -161,10 +175,19 @@ class Scheduler:
         for task in self._fetched_tasks:
             if task.buckets[0] in self._list_pending(task.name, needed):
                 yield self._coordinator, task
+        movable = []
         for stage in self._layout.graph.stages:
+            groups: _Groups = {}
             if pending := self._list_pending(stage.name, needed):
                 yield from self._iter_loads(stage, pending, needed)
-                yield from self._iter_stage_tasks(stage, pending)
+                groups = self._group_ready_buckets(stage, pending)
+            for location, items in groups.items():
+                while items and self._balancer.has_capacity(location):
+                    yield location, self._create_task(stage, items.popleft())
+            if self._layout.is_movable(stage):
+                movable.append((stage, groups))
+        for stage, groups in movable:
+            yield from self._iter_moved_tasks(stage, groups, needed)
 
     def _list_pending(self, name: str, needed: dict[str, set[int]]) -> list[int]:
         return sorted(needed[name] - self._outputs[name].keys() - self._running[name])
@@ -194,33 +217,61 @@ class Scheduler:
                     later = [b for b in unloaded[index + 1 :] if self._locations[b] == location]
                     yield location, Task(name, (bucket,), later_buckets=tuple(later))
 
-    def _iter_stage_tasks(self, stage: Compute, pending: list[int]) -> Iterator[Assignment]:
-        layout, started_counts = self._layout, Counter(self._started.values())
-        pending = [
-            bucket
-            for bucket in pending
-            if started_counts[self._get_location(stage, bucket)] < _STARTED_TASK_COUNT_MAX
-        ]
-        if not pending:
-            return
+    def _group_ready_buckets(self, stage: Compute, pending: list[int]) -> _Groups:
+        layout = self._layout
+        if not any(map(self._balancer.has_capacity, (self._coordinator, *self._workers))):
+            return {}
         if not all(self._has_input(item, ()) for item in stage.inputs):  # Every task needs these
-            return
+            return {}
         ready: dict[Location, list[int]] = defaultdict(list)
         inputs = [item for item in stage.inputs if not layout.is_exchanged(item)]
         for bucket in pending:
             if all(self._has_input(item, (bucket,)) for item in inputs):
                 ready[self._get_location(stage, bucket)].append(bucket)
-        may_group = not layout.is_local(stage) and any(len(items) > 1 for items in ready.values())
-        byte_counts = self._sum_bucket_bytes(stage) if may_group else Counter()
-        bytes_max = layout.group_bytes if may_group else -1
-        for location, buckets in ready.items():
-            groups = group_buckets(buckets, byte_counts, bytes_max, layout.bucket_count)
-            for group in islice(groups, _STARTED_TASK_COUNT_MAX - started_counts[location]):
-                outputs = self._select_inputs(stage.inputs, group)
-                yield location, Task(stage.name, tuple(group), outputs)
+        has_choice = any(len(items) > 1 for items in ready.values())
+        byte_counts = self._sum_bucket_bytes(stage) if has_choice else Counter()
+        bytes_max = -1 if layout.is_local(stage) else layout.group_bytes
+        return {
+            location: deque(
+                sorted(
+                    group_buckets(buckets, byte_counts, bytes_max, layout.bucket_count),
+                    key=lambda group: -sum(byte_counts[bucket] for bucket in group),
+                )
+            )
+            for location, buckets in ready.items()
+        }
+
+    def _iter_moved_tasks(
+        self, stage: Compute, groups: _Groups, needed: dict[str, set[int]]
+    ) -> Iterator[Assignment]:
+        """Give idle nodes the `groups` that wait for other nodes, and backups of overdue tasks."""
+        balancer = self._balancer
+        overdue = balancer.list_overdue_tasks(stage.name)
+        if not overdue and not any(groups.values()):
+            return
+        # A node that awaits inputs of its own relieves only a slow node, since its link is in use.
+        awaiting = {self._get_location(stage, b) for b in self._list_pending(stage.name, needed)}
+        slow_locations = {location for location, _ in overdue}
+        fast_workers = [item for item in self._workers if item not in slow_locations]
+        while backlogged := [location for location, items in groups.items() if items]:
+            source = max(backlogged, key=lambda item: (item in slow_locations, len(groups[item])))
+            is_slow = source in slow_locations
+            candidates = (item for item in fast_workers if is_slow or item not in awaiting)
+            if (location := balancer.find_idle_worker(candidates)) is None:
+                return
+            yield location, self._create_task(stage, groups[source].pop())
+        for source, task in overdue:
+            location = balancer.find_idle_worker(item for item in fast_workers if item != source)
+            if location and all(self._has_input(item, task.buckets) for item in stage.inputs):
+                yield location, self._create_task(stage, task.buckets)
+
+    def _create_task(self, stage: Compute, buckets: Sequence[int]) -> Task:
+        return Task(stage.name, tuple(buckets), self._select_inputs(stage.inputs, buckets))
 
     def _get_location(self, stage: Compute, bucket: int) -> Location:
-        return self._coordinator if stage.is_single else self._locations[bucket]
+        if stage.is_single:
+            return self._coordinator
+        return self._moved_buckets.get(bucket, self._locations[bucket])
 
     def _sum_bucket_bytes(self, stage: Compute) -> Counter[int]:
         block_bytes: Counter[int] = Counter()

@@ -25,7 +25,7 @@ from consentry.ir.graph import Compute, Exchange, Fetch, TaskInput
 from consentry.ir.plan import Query
 from consentry.ir.stages import format_fragment_hash, list_block_buckets
 from consentry.model.encoding import compute_digest
-from consentry.model.errors import UnavailableError
+from consentry.model.errors import OverloadedError, UnavailableError
 from consentry.model.sql import quote_identifier
 from consentry.protocol.merging import verify_inputs
 from consentry.runtime.priority import Priority
@@ -62,6 +62,7 @@ class Session:
         """`staged_inputs` are the rows that the coordinating node has pulled whole."""
         self.location = location
         self.priority = Priority(format_requester(execution.entry.contract), layout.byte_count)
+        self.slot_count = admission.slot_count
         self.running_tasks: dict[Hashable, Task] = {}  # Of stages, by the keys of `_computations`
         self._resources = resources
         self._admission = admission
@@ -71,6 +72,7 @@ class Session:
         self._layout_id = layout.compute_id()
         self._staged_inputs = staged_inputs
         self._tasks = TaskSet()
+        self._is_closed = False
         self._loader = BucketLoader(
             resources, execution, layout, self._tasks, admission.streams, self.priority
         )
@@ -81,6 +83,7 @@ class Session:
         self.store = ShuffleBlockStore(resources, location, execution.workspace, self._tasks)
 
     async def close(self) -> None:
+        self._is_closed = True
         await self._tasks.stop()
 
     async def run_task(self, task: Task) -> TaskOutput:
@@ -100,9 +103,17 @@ class Session:
             key, lambda: self._compute_output(task, key, execution_ids)
         )
         await asyncio.wait([computation])
-        if computation.cancelled():
+        if computation.cancelled() and self._is_closed:
             raise UnavailableError(f"the attempt at {self.location.node} has ended")
+        if computation.cancelled():  # A caller that still needs the task repeats the request
+            raise OverloadedError(f"the task was cancelled at {self.location.node}")
         return computation.result()
+
+    def cancel_task(self, name: str, buckets: tuple[int, ...]) -> None:
+        for key, task in self.running_tasks.items():
+            computation = self._computations.get_task(key)
+            if computation is not None and (task.name, task.buckets) == (name, buckets):
+                computation.cancel()
 
     async def collect_inputs(
         self,

@@ -14,6 +14,7 @@ from consentry.escrow.attempts import AttemptRunner, Execution
 from consentry.escrow.cancellations import Cancellations
 from consentry.escrow.stages.layout import ExecutionLayout
 from consentry.escrow.stages.messages import (
+    CancelTask,
     DeleteOutputs,
     EndSession,
     FetchShuffleBlocks,
@@ -81,6 +82,7 @@ class Sessions:
         transport.register(RunTask, self._handle_task)
         transport.register(RenewSession, self._handle_renewal)
         transport.register(DeleteOutputs, self._handle_deletion)
+        transport.register(CancelTask, self._handle_cancellation)
         transport.register(EndSession, self._handle_end)
         self._resources.streams.register(FetchShuffleBlocks, self._handle_fetch)
 
@@ -188,6 +190,10 @@ class Sessions:
         self._get_lease(peer, request.session_id)
         for output_id in request.output_ids:
             self._get_session(request.session_id).store.delete_output(output_id)
+
+    def _handle_cancellation(self, peer: Peer, request: CancelTask) -> None:
+        self._get_lease(peer, request.session_id)
+        self._get_session(request.session_id).cancel_task(request.name, request.buckets)
 
     def _handle_end(self, peer: Peer, request: EndSession) -> None:
         self._get_lease(peer, request.session_id).attempt.cancel()

@@ -201,7 +201,9 @@ class Stream:
             await engine.handler(self, self._payload)
         except ConsentryError as error:
             copy = ConsentryError.from_info(error.to_info())
-            self._receiver_process.call_later(self.world.network.draw_latency(), self._finish, copy)
+            delay = self.world.network.draw_latency()
+            if not self._is_reset:  # The receiver then learns only of the reset
+                self._receiver_process.call_later(delay, self._finish, copy)
         del engine.streams[self]
 
     def _release(self, departed, is_intact):
