@@ -23,6 +23,19 @@ Functions have no such excess, and together get `memory_bytes`. Under 5/4 alone,
 - A job that has run for 30 s yields to an analyst who has no other large job. Otherwise endless jobs would block that analyst.
 - A stopped job keeps its inputs and its slot. It restarts when twice its growth fits, or after 30 s.
 
+## Measurements
+
+One run each, on three cores of a shared machine. The escrow has the default `memory_bytes` of a machine with 4 GiB, and `job_count` 6, twice its default.
+Each job is a median of 100 million values, and all were delivered. Memory is the anonymous proportional set size of the node's processes.
+
+| | Jobs | Peak, MiB | Time, s |
+|---|---|---|---|
+| 0.6.0, with the same `memory_bytes` | 6 | 4,299 | 23 |
+| With the bound | 6 | 3,457 | 24 |
+| With the bound | 24 | 3,675 | 118 |
+
+The reference benchmark's `wave` (40 analyses) and `join` passes restarted no worker, at scale 0.02 on five nodes with 1 GiB, 8 threads and `job_count` 2.
+
 ## Limits
 
 A worker can exceed the bound by what it allocates in 50 ms. The oldest job's workers are bounded only by their own limits, so a function and the worker that
