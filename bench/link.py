@@ -5,7 +5,9 @@ Usage, as root: python -m bench.link DIRECTORY --megabits 300 --congestion-contr
 
 import argparse
 import json
+import select
 import shutil
+import socket
 import threading
 import time
 from collections.abc import Callable
@@ -40,6 +42,7 @@ class LinkScenario:
     large_count: int = 16  # Of analyses in flight
     large_megabytes: float = 24  # From each owner
     small_megabytes: float = 1.5
+    foreign_flow_count: int = 0  # Of unpaced TCP flows from the first host to the last
     warm_up_seconds: float = 5
     seconds: float = 15
 
@@ -74,6 +77,7 @@ class LinkBenchmark(ExitStack):
         self._owners = self._options.banks[: scenario.owner_count]
         self._escrows = self._options.banks[scenario.owner_count :]
         self._expected_values: dict[str, list[int]] = {}  # By table
+        self._foreign_bytes = 0
 
     def start_nodes(self) -> None:
         def start_host(address: str) -> None:
@@ -91,17 +95,22 @@ class LinkBenchmark(ExitStack):
         """Return the figures without load, and under it. Every result is checked."""
         self._run_analysis("small"), self._run_analysis("large"), self._append_row()
         report: dict[str, Any] = {"idle": self._measure_requests(2)}
-        stop = threading.Event()
+        stop, large_durations = threading.Event(), []
 
         def run_large_analyses(index: int) -> None:
             while not stop.is_set():
+                start_time = time.monotonic()
                 self._run_analysis("large", index)
+                large_durations.append(time.monotonic() - start_time)
 
-        with ThreadPoolExecutor(self._scenario.large_count) as executor:
+        flow_count = self._scenario.foreign_flow_count
+        with ThreadPoolExecutor(self._scenario.large_count + flow_count) as executor:
+            flows = [executor.submit(self._run_foreign_flow, stop) for _ in range(flow_count)]
             results = executor.map(run_large_analyses, range(self._scenario.large_count))
             try:
                 time.sleep(self._scenario.warm_up_seconds)
                 self._network.collect_statistics()
+                self._foreign_bytes = 0
                 start_time, start_count = time.monotonic(), self._count_retransmissions()
                 report["loaded"] = self._measure_requests(self._scenario.seconds)
                 report |= self._summarize_links(time.monotonic() - start_time)
@@ -109,6 +118,9 @@ class LinkBenchmark(ExitStack):
             finally:
                 stop.set()
             list(results)
+            for flow in flows:
+                flow.result()
+        report["loaded"]["large"] = _get_milliseconds(large_durations, [50, 100])
         return report
 
     def _create_host(self, bank_index: int, node_index: int) -> Host:
@@ -144,6 +156,21 @@ class LinkBenchmark(ExitStack):
         if list(row.values()) != self._expected_values[table]:
             raise AssertionError(f"wrong medians of table={table}: {row}")
         return run
+
+    def _run_foreign_flow(self, stop: threading.Event) -> None:
+        with self._network.enter_host(self._hosts[-1].address):
+            listener = socket.create_server((self._hosts[-1].address, 0))
+        with self._network.enter_host(self._hosts[0].address):
+            sender = socket.create_connection(listener.getsockname())
+        with listener, sender, listener.accept()[0] as receiver:
+            sender.setblocking(False)
+            data = bytes(1 << 20)
+            while not stop.is_set():
+                readable, writable, _ = select.select([receiver], [sender], [], 1)
+                if readable:
+                    self._foreign_bytes += len(receiver.recv(len(data)))
+                if writable:
+                    sender.send(data)
 
     def _append_row(self) -> None:
         banks = self._escrows if self._scenario.bottleneck == "in" else self._owners
@@ -186,6 +213,7 @@ class LinkBenchmark(ExitStack):
         delays = [delay for link in links for delay in link.queue_delays]
         return {
             "utilization": sorted(round(link.byte_count / capacity_bytes, 2) for link in links),
+            "foreign_utilization": round(self._foreign_bytes / capacity_bytes, 2),
             "queue_p50_p99_ms": _get_milliseconds(delays, [50, 99]),
             "drops": sum(link.drop_count for link in links),
         }

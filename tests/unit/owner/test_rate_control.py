@@ -6,7 +6,11 @@ from statistics import fmean, median
 
 import pytest
 
-from consentry.streams.rate_control import CONTROL_INTERVAL_SECONDS, RateController
+from consentry.streams.rate_control import (
+    CONTROL_INTERVAL_SECONDS,
+    INITIAL_BYTES_PER_SECOND,
+    RateController,
+)
 
 STEP_SECONDS = 0.005
 QUEUE_SECONDS = 0.1
@@ -19,7 +23,7 @@ def simulate_link(get_megabits, node_count=1, pause_seconds=0, get_extra_delay=l
     A tunnel before the link pauses for `pause_seconds` on average, about every 50 ms.
     """
     generator, pause_end_time = random.Random(seed), 0
-    controllers = [RateController(0) for _ in range(node_count)]
+    controllers = [RateController() for _ in range(node_count)]
     queue, in_flight = deque(), deque([[]] * ROUND_TRIP_STEP_COUNT)  # Of [time, node, bytes]
     tunnel, arrived, acknowledged, delays = [], [], [0] * node_count, [0] * node_count
     shares, queue_delays = [], []
@@ -53,7 +57,7 @@ def simulate_link(get_megabits, node_count=1, pause_seconds=0, get_extra_delay=l
         for node, controller in enumerate(controllers):
             if (step + node) % round(CONTROL_INTERVAL_SECONDS / STEP_SECONDS) == 0:
                 rate, acknowledged[node] = acknowledged[node] / CONTROL_INTERVAL_SECONDS, 0
-                controller.update_rate(now, rate, delays[node], is_limited=True)
+                controller.update_rate(now, rate, delays[node], controller.bytes_per_second)
         if now > 10:
             sizes = [sum(x[2] for x in delivered if x[1] == node) for node in range(node_count)]
             shares.append([size / STEP_SECONDS / capacity for size in sizes])
@@ -92,3 +96,20 @@ def test_pauses_of_a_busy_host_do_not_starve_the_link(node_count, pause_seconds)
 def test_longer_route_does_not_starve_the_link(seconds):
     [share], _ = simulate_link(lambda _: 1000, get_extra_delay=lambda now: seconds * (now > 3))
     assert share > 0.9
+
+
+def test_rate_returns_to_the_initial_one_while_the_link_is_idle():
+    controller = RateController()
+    for index in range(1, 18):
+        controller.update_rate(index * CONTROL_INTERVAL_SECONDS, 5e6, 0.08, 5e6)
+    assert controller.bytes_per_second < 5e6
+    controller.record_idle_time(10)
+    assert controller.bytes_per_second == INITIAL_BYTES_PER_SECOND
+
+
+def test_backlog_of_the_sockets_is_not_taken_for_other_traffic():
+    controller = RateController()
+    for index in range(1, 100):  # The link delivers at its full rate, whatever is written.
+        delay_seconds = 0.2 if index > 10 else 0
+        controller.update_rate(index * CONTROL_INTERVAL_SECONDS, 2.5e6, delay_seconds, None)
+    assert controller.is_congested
