@@ -1,4 +1,4 @@
-"""Pulls one node's buckets from the owners, in order and several at a time from a small source."""
+"""Pulls one node's buckets from the owners, in order, and from each source at its own pace."""
 
 import asyncio
 from collections import Counter
@@ -22,6 +22,7 @@ from consentry.runtime.tasks import TaskSet, gather_or_cancel
 from consentry.workers.interface import SpooledInput, StagedStream
 
 _FILE_BYTES = 16 << 20  # Of Arrow data. A file stays on the disk until all its buckets are spent
+_PREFETCHED_BUCKET_COUNT = 31  # After the latest that a task has asked for. Bounds the disk space
 _STREAM_DESCRIPTOR_COUNT = 64  # Sockets, and the copies of the blocks that tasks are reading
 
 
@@ -55,6 +56,7 @@ class BucketLoader:
         self._permit_set = encode(execution.held.permit_set)
         # By source and bucket. None once a task has taken the bucket.
         self._pulls: dict[tuple[Source, int], asyncio.Task[dict[int, SpooledInput]] | None] = {}
+        self._later_buckets: dict[str, tuple[int, ...]] = {}  # By fragment name
         owner_bytes = Counter[str]()
         for source in layout.sources:
             owner_bytes[source.owner] += source.byte_count
@@ -70,22 +72,38 @@ class BucketLoader:
         # Each node starts with other sources, so that all owners start to scan at once.
         start = self._resources.environment.random.randrange(len(sources))
         sources = sources[start:] + sources[:start]
-        pulls = [self._take_pull(source, bucket, task.later_buckets) for source in sources]
+        self._later_buckets[name] = task.later_buckets
+        pulls = [self._take_pull(source, bucket) for source in sources]
         parts = await gather_or_cancel(map(asyncio.shield, pulls))
         return [(source.owner, item[bucket]) for source, item in zip(sources, parts, strict=True)]
 
-    def _take_pull(
-        self, source: Source, bucket: int, later_buckets: tuple[int, ...]
-    ) -> asyncio.Task[dict[int, SpooledInput]]:
-        if (pull := self._pulls.get((source, bucket))) is None:
-            request_bytes = get_thresholds().bucket_request_bytes
-            count = max(request_bytes * self._layout.bucket_count // max(source.byte_count, 1), 1)
-            later = [item for item in later_buckets if (source, item) not in self._pulls]
-            buckets = (bucket, *later[: count - 1])
-            pull = self._tasks.start(self._pull_buckets(source, buckets))
-            self._pulls |= {(source, item): pull for item in buckets}
+    def _take_pull(self, source: Source, bucket: int) -> asyncio.Task[dict[int, SpooledInput]]:
+        pull = self._pulls.get((source, bucket)) or self._start_pull(source, bucket)
         self._pulls[source, bucket] = None
         return pull
+
+    def _start_pull(self, source: Source, bucket: int) -> asyncio.Task[dict[int, SpooledInput]]:
+        """Request `bucket`, and as many of the later ones as fit in a request."""
+        request_bytes = get_thresholds().bucket_request_bytes
+        count = max(request_bytes * self._layout.bucket_count // max(source.byte_count, 1), 1)
+        later = [item for item in self._list_unrequested(source) if item != bucket]
+        buckets = (bucket, *later[: count - 1])
+
+        async def pull_and_prefetch() -> dict[int, SpooledInput]:
+            parts = await self._pull_buckets(source, buckets)
+            # The next tasks start only once the slowest source has delivered these buckets.
+            if unrequested := self._list_unrequested(source, _PREFETCHED_BUCKET_COUNT):
+                self._start_pull(source, unrequested[0])
+            return parts
+
+        pull = self._tasks.start(pull_and_prefetch())
+        self._pulls |= {(source, item): pull for item in buckets}
+        return pull
+
+    def _list_unrequested(self, source: Source, count_max: int | None = None) -> list[int]:
+        """Return those of the next `count_max` buckets for which no pull has started."""
+        buckets = self._later_buckets[source.fragment_name][:count_max]
+        return [bucket for bucket in buckets if (source, bucket) not in self._pulls]
 
     async def _pull_buckets(
         self, source: Source, buckets: tuple[int, ...]
