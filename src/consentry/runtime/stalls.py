@@ -36,7 +36,7 @@ class StreamStatus(asyncio.Event):
     def __init__(self) -> None:
         super().__init__()
         self.is_receiving = False  # It is connected, and neither rows nor a heartbeat are overdue
-        self.has_rows = asyncio.Event()
+        self.staged_bytes = 0
 
 
 class PathHealth(Generic[PathT]):
@@ -114,8 +114,7 @@ class StallDetector(Generic[PathT]):
 
     def record_progress(self, staged_bytes: int = 0) -> None:
         self._status.is_receiving = True
-        if staged_bytes:
-            self._status.has_rows.set()
+        self._status.staged_bytes = max(self._status.staged_bytes, staged_bytes)
         now = self._loop.time()
         self._paths.record_progress(self._path, self._silence_seconds, now)
         self._progress_time, self._silence_seconds = now, 0.0

@@ -74,7 +74,7 @@ def test_only_one_replica_sends_a_lagging_part_range(
     async def pull_from_node(node, status):
         await asyncio.sleep(queue_seconds[node.index])
         senders.append(node.index)
-        status.has_rows.set()
+        status.staged_bytes = 1
         await asyncio.sleep(30)  # The link is full.
         if node.index == failing_index:
             raise UnavailableError("the node has crashed")
@@ -117,3 +117,24 @@ def test_large_stream_may_be_silent_for_longer_while_its_path_delivers(
         return seconds
 
     assert run_simulation(measure_stall_seconds()) == expected_seconds
+
+
+@pytest.mark.parametrize(("has_second_stall", "expected_senders"), [(False, [0]), (True, [0, 1])])
+def test_duplicate_is_dropped_once_a_stalled_stream_continues(has_second_stall, expected_senders):
+    senders = []
+
+    async def pull_from_node(node, status):
+        await asyncio.sleep(2 * node.index)  # The second replica has a queue.
+        senders.append(node.index)
+        status.staged_bytes = 1
+        if node.index == 0:
+            status.set()
+            await asyncio.sleep(1)
+            status.clear()
+            await asyncio.sleep(10)
+            if has_second_stall:
+                status.set()
+                await asyncio.Future()
+
+    run_simulation(stream_hedging.pull_from_replicas(create_resources(), NODES, pull_from_node))
+    assert senders == expected_senders

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import NoReturn, TypeVar
 
 from consentry.consent.resources.data import EngineResources
+from consentry.escrow.fetch.stream_race import StreamRace
 from consentry.escrow.waits import is_quota_error
 from consentry.model.errors import OverloadedError, UnavailableError
 from consentry.model.identity import NodeId
@@ -68,57 +69,42 @@ async def pull_from_replicas(
     With `is_spooled`, the first of `nodes` has the rows ready, and any other would have to scan a
     whole part range. It is then always asked first, and a late ping does not count against it.
     If the first node has sent no row when `lagging` is set, the second starts too, within the hedge
-    budget. Only the one that sends rows first then continues, so that they leave the member once.
+    budget. Of several running pulls, `StreamRace` keeps the one that is ahead.
     """
     transport, member = resources.transport, nodes[0].member
     stalls = {node: StreamStatus() for node in nodes}
-    has_stalled, has_majority_stalled, has_lagged = (asyncio.Event() for _ in range(3))
+    race = StreamRace(pull, stalls, transport.is_suspected)
+    has_stalled, has_majority_stalled = asyncio.Event(), asyncio.Event()
     running_nodes, loop = set[NodeId](), asyncio.get_running_loop()
     early_deadline = loop.time() + _EARLY_STALL_SECONDS
 
     async def pull_from_node(node: NodeId) -> ResultT:
         if node != ranked[0] and ranked[0] in running_nodes:
-            cause = (
-                "stalls"
-                if stalls[ranked[0]].is_set()
-                else "lags"
-                if has_lagged.is_set()
-                else "is suspected"
+            _logger.info(
+                "also pulling from %s, since %s %s", node, ranked[0], describe_delay(ranked[0])
             )
-            _logger.info("also pulling from %s, since %s %s", node, ranked[0], cause)
-        stalls[node].clear()
-        stalls[node].is_receiving = False
         running_nodes.add(node)
         try:
-            if lagging is not None and node in ranked[:2] and len(ranked) > 1:
-                other = stalls[ranked[node == ranked[0]]]
-                pulling = asyncio.ensure_future(pull(node, stalls[node]))
-                race: list[Awaitable[object]] = [pulling, wait_until_overtaken(node, other)]
-                await wait_for_first(race)
-                if pulling.done() and not pulling.cancelled():
-                    return pulling.result()
-                await other.wait()
-            return await pull(node, stalls[node])
+            return await race.pull_stream(node)
         except BaseException:
             stalls[node].set()
             raise
         finally:
             running_nodes.discard(node)
 
-    async def wait_until_overtaken(node: NodeId, other: StreamStatus) -> None:
-        await has_lagged.wait()
-        await other.has_rows.wait()
-        if node == ranked[0] and stalls[node].has_rows.is_set():  # Both began at once.
-            await asyncio.Future()
+    def describe_delay(node: NodeId) -> str:
+        if stalls[node].is_set():
+            return "stalls"
+        if not transport.is_suspected(node):
+            return "lags"
+        return "is silent" if transport.is_silent(node) else "is impaired"
 
     async def wait_until_stalled(node: NodeId) -> None:
         events = [stalls[node], lagging] if lagging and node == ranked[0] else [stalls[node]]
         await wait_for_first([event.wait() for event in events])
-        if not stalls[node].is_set():
-            if not stalls[node].has_rows.is_set() and transport.hedge_budget.take_token():
-                has_lagged.set()
-            else:
-                await stalls[node].wait()
+        status = stalls[node]
+        if not status.is_set() and (status.staged_bytes or not transport.hedge_budget.take_token()):
+            await status.wait()
         has_stalled.set()
         stalled_count = sum(stalls[item].is_set() for item in running_nodes)
         if 2 * stalled_count > len(nodes) and loop.time() < early_deadline:
@@ -156,7 +142,7 @@ async def pull_from_replicas(
             return await wait_for_first([pulling, watch_member()])
         except OverloadedError as error:
             # The driver counts the attempts that release rows, and waits for a quota.
-            has_rows = any(status.has_rows.is_set() for status in stalls.values())
+            has_rows = any(status.staged_bytes for status in stalls.values())
             if has_rows or is_quota_error(error) or not (retry_count := retry_count - 1):
                 raise
         for event in (has_stalled, has_majority_stalled, *stalls.values()):
