@@ -10,7 +10,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from consentry.transport.addresses import split_address
-from consentry.transport.tls import set_abortive_close
+from consentry.transport.tls import set_abortive_close, set_linear_timeouts
 
 STALL_TIMEOUT_SECONDS = 60
 HANDSHAKE_TIMEOUT_SECONDS = 15.0
@@ -33,6 +33,7 @@ class TcpStatistics(NamedTuple):
 def configure_socket(tcp_socket: socket.socket) -> None:
     tcp_socket.setblocking(False)
     set_abortive_close(tcp_socket)
+    set_linear_timeouts(tcp_socket)
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     limit_unsent_bytes(tcp_socket, _UNSENT_BYTES_MAX)
     tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)

@@ -16,7 +16,7 @@ from contextlib import suppress
 from consentry.model.errors import AuthenticationError, UnavailableError
 from consentry.transport import framing
 from consentry.transport.framing import Frame, FrameDecoder, ProtocolError
-from consentry.transport.tls import set_abortive_close
+from consentry.transport.tls import set_abortive_close, set_linear_timeouts
 from consentry.wire.versions import SUPPORTED_VERSIONS, negotiate_version
 
 HANDSHAKE_TIMEOUT_SECONDS = 20.0
@@ -36,6 +36,7 @@ _read_buffer = memoryview(bytearray(_CHUNK_BYTES))
 
 def configure_socket(tcp_socket: socket.socket) -> None:
     set_abortive_close(tcp_socket)
+    set_linear_timeouts(tcp_socket)
     tcp_socket.setblocking(False)
     tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
     tcp_socket.setsockopt(

@@ -21,6 +21,7 @@ from consentry.model.errors import AuthenticationError
 from consentry.model.identity import MemberInfo, NodeId
 from consentry.model.tls import create_tls_context, parse_node_certificate
 
+_TCP_THIN_LINEAR_TIMEOUTS = 16  # From linux/tcp.h
 _SHARED_ROOTS = ""
 _LINGER_ZERO = struct.pack("ii", 1, 0)
 
@@ -30,6 +31,11 @@ TlsConnection = ssl.SSLObject | ssl.SSLSocket
 def compute_fingerprint(certificate_pem: str) -> str:
     """Return the SHA-256 of the certificate's DER encoding, in hexadecimal."""
     return hashlib.sha256(ssl.PEM_cert_to_DER_cert(certificate_pem)).hexdigest()
+
+
+def set_linear_timeouts(tcp_socket: socket.socket) -> None:
+    """Retransmit a few packets in flight without backoff, so that losses cause no long silence."""
+    tcp_socket.setsockopt(socket.IPPROTO_TCP, _TCP_THIN_LINEAR_TIMEOUTS, 1)
 
 
 def set_abortive_close(tcp_socket: socket.socket) -> None:
