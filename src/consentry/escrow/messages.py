@@ -19,6 +19,7 @@ from consentry.wire.views import ReuseMiss, Timings, WaitReason
 
 # Silence detection, not this timeout, moves a run away from a failed node.
 EXECUTION_TIMEOUT_SECONDS = 6 * 3600.0
+LISTED_RUN_COUNT_MAX = 1000
 
 
 class AttemptFailedError(UnavailableError):
@@ -119,6 +120,13 @@ class CancelRun(Request[None], frozen=True):
     lane: ClassVar[Lane] = Lane.URGENT
     run_id: str
     contract_id: str  # After a restore, the requester may use `run_id` for another contract
+
+
+class ListFinishedRuns(Request[list[str]], frozen=True):
+    """Approver or escrow to requester: those of `run_ids` that have an outcome."""
+
+    tag = "ListFinishedRuns"
+    run_ids: Annotated[tuple[str, ...], Meta(max_length=LISTED_RUN_COUNT_MAX)]
 
 
 class AwaitJob(Request[ExecutionReply | None], frozen=True):

@@ -32,7 +32,7 @@ def start_escrow(
     limits: EscrowLimits,
     admission: Admission,
 ) -> ObjectStore:
-    cancellations = Cancellations(resources.transport)
+    cancellations = Cancellations(resources)
     key_sender = KeySender(resources, releases)
     pieces = StepPieces(resources)
     quota_bytes = {SAVED_STEP_GROUP: limits.saved_step_bytes, RETAINED_GROUP: limits.retained_bytes}

@@ -5,36 +5,25 @@ from collections import defaultdict
 from collections.abc import Collection
 from contextlib import suppress
 from functools import partial
-from typing import Annotated
-
-from msgspec import Meta
 
 from consentry.consent.approval.approvals import REVIEW_GROUP
 from consentry.consent.approval.decisions import get_decision_prefix
 from consentry.consent.contracts import Contracts
 from consentry.consent.messages import WithdrawReview
 from consentry.consent.resources.peers import PeerResources
-from consentry.escrow.messages import CancelRun
+from consentry.escrow.messages import LISTED_RUN_COUNT_MAX, CancelRun, ListFinishedRuns
 from consentry.model.encoding import decode
 from consentry.model.errors import ConsentryError
 from consentry.model.identity import NodeId
 from consentry.runs.routing import Router
 from consentry.runtime.tasks import gather_or_cancel, retry_while_unavailable
 from consentry.transport.hedging import call_member
-from consentry.transport.interface import Peer, Request
+from consentry.transport.interface import Peer
 from consentry.wire.records import DecisionRecord, get_sequence_key
 from consentry.wire.runs import RunRecord, get_outcome_key, get_requester
 
 _CANCELLATION_SECONDS = 10.0
 _SWEEP_INTERVAL_SECONDS = 120.0
-_RUN_COUNT_MAX = 1000
-
-
-class ListFinishedRuns(Request[list[str]], frozen=True):
-    """Approver to requester: those of `run_ids` that have an outcome."""
-
-    tag = "ListFinishedRuns"
-    run_ids: Annotated[tuple[str, ...], Meta(max_length=_RUN_COUNT_MAX)]
 
 
 class Withdrawals:
@@ -101,8 +90,8 @@ class Withdrawals:
     async def _close_reviews(self, requester: str, keys: dict[str, str]) -> None:
         resources, run_ids = self._resources, tuple(keys)
         with suppress(ConsentryError):  # The next sweep asks again.
-            for start in range(0, len(run_ids), _RUN_COUNT_MAX):
-                request = ListFinishedRuns(run_ids[start : start + _RUN_COUNT_MAX])
+            for start in range(0, len(run_ids), LISTED_RUN_COUNT_MAX):
+                request = ListFinishedRuns(run_ids[start : start + LISTED_RUN_COUNT_MAX])
                 reply = await call_member(resources.transport, requester, request)
                 if closures := [resources.create_closure(keys[i]) for i in reply if i in keys]:
                     await resources.ledger.append(closures, is_urgent=False)

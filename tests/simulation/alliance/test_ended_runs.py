@@ -40,7 +40,8 @@ def test_superseded_attempt_ends_once_its_run_is_ready(is_cut_off, seconds_max, 
     assert run_simulation(count_running_attempts()) == 0
 
 
-def test_cancelled_job_ends_although_the_requester_restarts(monkeypatch):
+@pytest.mark.parametrize("restart_seconds", [0, 2])  # After 2 s, a fence has closed the permit.
+def test_cancelled_job_ends_although_the_requester_restarts(restart_seconds, monkeypatch):
     job_tasks = []
 
     async def compute_endlessly(workspace, job):
@@ -55,11 +56,12 @@ def test_cancelled_job_ends_although_the_requester_restarts(monkeypatch):
             await wait_until(lambda: job_tasks)
             world.network.cut_links = {(gateway.node, escrow.node), (escrow.node, gateway.node)}
             await analyst.cancel()
+            await asyncio.sleep(restart_seconds)
             gateway.crash()
             await asyncio.sleep(1)
             world.network.cut_links = set()
             await world.boot_all()
-            await asyncio.sleep(30)
+            await asyncio.sleep(35)
             running_count = sum(not task.done() for task in job_tasks)
             await workload.officers[OWNERS[0]].revoke(SCOPE)
             return running_count

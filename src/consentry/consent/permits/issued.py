@@ -21,7 +21,6 @@ from consentry.model.identity import NodeId
 from consentry.protocol.closing import Evidence
 from consentry.transport.hedging import call_from_node, call_until_unreachable
 from consentry.transport.interface import Peer
-from consentry.wire.runs import get_outcome_key
 
 SWEEP_INTERVAL_SECONDS = 5.0
 _HEARTBEAT_AGE_SECONDS_MAX = 2 * SWEEP_INTERVAL_SECONDS  # A holder skips at most one
@@ -94,17 +93,9 @@ class IssuedPermits:
         else:
             ended = [permit for permit in permits if permit.attempt_id not in live_ids]
             live = [permit for permit in permits if permit.attempt_id in live_ids]
-            unneeded = [p for p in live if self._has_run_ended(p) or await self._has_expired(p)]
-            if unneeded:
-                self._resources.tasks.start(self._close_permits(unneeded))
+            if expired := [permit for permit in live if await self._has_expired(permit)]:
+                self._resources.tasks.start(self._close_permits(expired))
             await self._close_permits(ended, [Evidence.HOLDER_STOPPED])
-
-    def _has_run_ended(self, permit: OpenPermit) -> bool:
-        """Only the requester's member has the outcome. It may have missed `stop_executions`."""
-        attempt, ledger = permit.attempt, self._resources.ledger
-        return attempt.kind == "execution" and bool(
-            ledger.get_local(get_outcome_key(attempt.run_id))
-        )
 
     async def _has_expired(self, permit: OpenPermit) -> bool:
         with suppress(ConsentryError):  # The next sweep reads the contract again.
