@@ -61,3 +61,41 @@ Without a fault it took 0.5 s.
 - A lost data path and faults at one gateway after another took 3 to 5 s, until [a later change](cost-of-waiting.md#faults).
 - A run that waits at its owners still holds its permits and streams, which cost heartbeats and sweeps.
 - The supervisor still checks each job and stream every 50 ms.
+
+## Queues and full links
+
+The rule above held for pings only. Elsewhere, [timeouts included queueing](bugs/load_evicts_nodes_and_repeats_releases.md).
+
+| Site | Now |
+|---|---|
+| Joins, renewals and tasks of a staged run, `ExecuteRun`, `AwaitJob`, copies of blobs and their chunks, heartbeats and probes of permits, the list of runs that save pieces | `call_until_unreachable`: a delay only starts a watch, and a lost connection repeats the request. A refused connection, or 2.5 s of silence, fails it |
+| A task, or a fetch of shuffle blocks, meets a full queue | It is repeated at the same node |
+| A fetch of shuffle blocks is reset, or stalls while its path delivers | It is repeated, up to 12 times |
+| All replicas of an owner are overloaded | They are asked again for about five minutes, unless one has sent rows |
+| A stream's sender answers no ping | That counts only if its heartbeats are overdue too |
+| A stream is silent while others on its path deliver | Its timeout grows by 1 s, or 10 s if it is large |
+| A part range lags | It starts on the next replica only if it has no rows yet. This may lose some of [that change's gain](scheduling.md#unequal-replicas), which was not measured again |
+| Two replicas send one stream | The one that is behind is dropped once the other is healthy, and resumes if that one stalls |
+| Lost control packets and heartbeats | `TCP_THIN_LINEAR_TIMEOUTS` retransmits them without backoff |
+
+Rejected, and not built:
+
+- **Repeating a call after each timeout.** A reply that always takes longer than the timeout would never arrive.
+- **Counting rows as a sign of life for all calls.** It would hide a blocked control port.
+- **Longer timeouts while the host's TCP counters show losses.** Every saturated link has some, so faults in a wave would be detected later.
+
+`python -m tests.faults.limited_link --megabits-per-second 4 --run-count 10` runs ten staged and ten small analyses on six emulated hosts, whose queues hold 33 packets.
+Two or three such alliances shared four cores of a busy machine, so the runs vary more than the versions do.
+
+| Version | Released bytes, as a multiple of a single run's | Evictions |
+|---|--:|--:|
+| 0.6.0, one run | 1.40 | 1 |
+| Without the last two rows above | 1.04, 1.37, 1.08, 1.02, 1.11, 1.38 | 0, 0, 0, 0, 2, 5 |
+| With all rows | 1.20, 1.15, 1.43 | 0, 6, 14 |
+
+So the last two rows have no measured gain, except that no silence caused an eviction or a second stream with them. With all six nodes behind one loopback queue
+of 8 Mbit/s, and before senders were paced, both 0.6.0 and the first rows released the rows about twice.
+
+**Not solved.** On such links, streams still stall, and nodes report that they are impaired, probably because their ledger's batches are overdue. Streams are then repeated. The remaining evictions
+found their session ended or taken over, as after a driver's move. A pong does not say why a node is impaired. A result's chunks keep their timeout of 60 s, and a recipient's search still takes a silent requester for an unknown contract.
+An attempt still fails if all replicas of an owner reset its connections.

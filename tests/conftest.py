@@ -15,6 +15,7 @@ ALLOWED_SKIP_REASONS = (
     "200 nodes need at least 8 cores",
     "CONSENTRY_AMLSIM_DIRECTORY is unset",
     "mounting a tmpfs is not permitted; run under `unshare -rm`",
+    "network namespaces or TUN devices are not permitted",
     "the kernel has no transparent huge pages",
 )
 
