@@ -13,7 +13,8 @@ import pyarrow
 import pyarrow.parquet
 
 from bench.reference.dataset import Dataset, IdForm
-from consentry.streams.codec.columns import EncodedColumn, decode_column, encode_column
+from consentry.streams.codec.column_buffer import encode_array
+from consentry.streams.codec.columns import EncodedColumn, decode_column
 from consentry.streams.codec.integers import view_array
 from consentry.workers.database import BATCH_ROW_COUNT
 
@@ -25,9 +26,7 @@ Codec = tuple[str, Callable[[], Any], Callable[[Any], Any], Any]
 def _iter_codecs(column: pyarrow.Array) -> Iterator[Codec]:
     yield (
         "product",
-        lambda: msgspec.msgpack.encode(
-            next(encode_column(pyarrow.chunked_array([column]), True, None, [len(column)]))
-        ),
+        lambda: msgspec.msgpack.encode(encode_array(column, True)),
         lambda data: decode_column(
             msgspec.msgpack.decode(data, type=EncodedColumn), len(column), column.type
         ),

@@ -14,8 +14,8 @@ from consentry.contracts.parameters import create_parameters
 from consentry.ir.plan import Column, PlanRequest, TableSchema
 from consentry.ir.scan_sql import format_scan
 from consentry.planner import api
-from consentry.streams.codec.row_order import find_sort_keys, sort_indexes
-from consentry.streams.codec.segments import encode_segment, split_batch
+from consentry.streams.codec.segments import TableBuffer, encode_segment, split_batch
+from consentry.streams.codec.selection import RowSelection
 from consentry.workers import database
 from tests.support.planner.execution import format_exact_scan, get_time_units
 
@@ -34,8 +34,11 @@ def _iter_batches(
 def _iter_sorted_windows(table: pyarrow.Table) -> Iterator[pyarrow.RecordBatch]:
     """The rejected design: sort eight segments' rows together."""
     for window in _iter_batches(table, _WINDOW_ROW_COUNT):
-        keys = find_sort_keys(pyarrow.table(window))
-        rows = window if keys is None else window.take(sort_indexes(keys, None))
+        buffer = TableBuffer(window.schema, True, keeps_text=True)
+        buffer.add_batch(window)
+        buffer.choose_sort_column(RowSelection())
+        order = buffer.sort_rows(RowSelection())
+        rows = window if order is None else window.take(order)
         yield from _iter_batches(pyarrow.table(rows))
 
 

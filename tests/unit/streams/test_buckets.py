@@ -56,7 +56,7 @@ def test_bucket_keeps_its_rows_in_order(
 def test_unordered_rows_stay_in_their_buckets_and_take_fewer_bytes():
     table = create_table(has_nested_columns=False).select(["id", "channel", "bucket"])
     segments = encode_table(table, is_unordered=True)
-    assert [bucket for bucket, _ in segments] == [0, 3, 159, 9]
+    assert [bucket for bucket, _ in segments] == [0, 3, 9, 159]
     actual = sorted(decode_rows(segments), key=lambda row: row["id"])
     assert actual == table.sort_by("id").to_pylist()
     ordered_bytes = sum(len(data) for _, (_, data) in encode_table(table))
@@ -70,3 +70,16 @@ def test_bucket_of_wide_rows_is_split_into_segments_of_the_target_size():
     segments = encode_table(table)
     assert max(segment.arrow_byte_count for _, (segment, _) in segments) <= SEGMENT_BYTES_TARGET
     assert decode_rows(segments) == sorted(table.to_pylist(), key=lambda row: row["bucket"])
+
+
+def test_batch_is_freed_before_the_later_ones_are_read():
+    table = create_table(has_nested_columns=False).select(["id", "account", "channel", "bucket"])
+    allocated_bytes = []
+
+    def iter_batches():
+        for _ in range(10):
+            allocated_bytes.append(pyarrow.total_allocated_bytes())
+            yield pyarrow.concat_batches(table.to_batches())
+
+    list(encode_buckets(iter_batches(), BucketHash("", 160, ""), True))
+    assert allocated_bytes[-1] - allocated_bytes[0] < 2 * table.nbytes

@@ -7,14 +7,15 @@ import pyarrow
 import pytest
 import zstandard
 
+from consentry.streams.codec.column_buffer import ColumnBuffer, encode_array
 from consentry.streams.codec.columns import (
     Dictionary,
     EncodedColumn,
     Text,
     decode_column,
-    encode_column,
 )
 from consentry.streams.codec.integers import Planes
+from consentry.streams.codec.selection import RowSelection
 
 ROW_COUNT = 20_000
 INT64_MIN, INT64_MAX = -(2**63), 2**63 - 1
@@ -63,8 +64,7 @@ def create_column(name, null_share=0.0, row_count=ROW_COUNT):
 
 
 def encode_bytes(column, is_compressed=True):
-    (encoded,) = encode_column(pyarrow.chunked_array([column]), is_compressed, None, [len(column)])
-    return msgspec.msgpack.encode(encoded)
+    return msgspec.msgpack.encode(encode_array(column, is_compressed))
 
 
 def decode_bytes(data, column):
@@ -103,21 +103,50 @@ def test_encoding_is_independent_of_null_slots_and_of_rows_outside_the_slice(nam
 @pytest.mark.parametrize("null_share", [0, 0.3, 0.9995, 1])
 @pytest.mark.parametrize("is_compressed", [False, True])
 def test_pieces_have_the_selected_rows_of_several_chunks(name, null_share, is_compressed):
-    column = create_column(name, null_share, 6000)
-    chunks = pyarrow.chunked_array([column[:1], column[1:2503], column[2503:]])
-    rows, row_counts = numpy.random.default_rng(1).permutation(6000)[:5000], [1, 3000, 7, 1992]
-    selected, offset = column.take(rows), 0
-    pieces = encode_column(chunks, is_compressed, rows, row_counts)
-    for encoded, row_count in zip(pieces, row_counts, strict=True):
-        expected = selected.slice(offset, row_count)
+    check_selections(create_column(name, null_share, 6000), is_compressed)
+
+
+@pytest.mark.parametrize("null_share", [0, 0.3])
+@pytest.mark.parametrize("first", ["id", "repeated", "unique", "null"])
+@pytest.mark.parametrize("second", ["id", "higher_id", "lower_id", "short_id", "repeated", "null"])
+def test_later_chunks_may_have_strings_of_another_form(first, second, null_share):
+    formats = {
+        "id": lambda n: f"DE{n:06}",
+        "higher_id": lambda n: f"zz{n * 97:06}",
+        "lower_id": lambda n: f"\0A{n:06}",
+        "short_id": lambda n: f"{n:05}",
+        "repeated": lambda n: "x" * (n % 3) + str(n // 12),
+        "unique": lambda n: "x" * (n % 3) + str(n),
+        "null": lambda n: None,
+    }
+    generator = random.Random(1)
+    values = [formats[first if n < 2503 else second](n) for n in range(6000)]
+    values = [None if generator.random() < null_share else value for value in values]
+    check_selections(pyarrow.array(values, pyarrow.string()), True)
+
+
+def check_selections(column, is_compressed):
+    generator, buffer = numpy.random.default_rng(1), ColumnBuffer(column.type, is_compressed)
+    slices, selected_rows = [slice(2, 2400), slice(0, 0), slice(5, 3000)], []
+    for start, end, item in zip([0, 2502, 2503], [2502, 2503, 6000], slices, strict=True):
+        order = generator.permutation(end - start)
+        buffer.add_chunk(column[start:end], order)
+        selected_rows.extend(start + order[item])
+    pieces = numpy.split(generator.permutation(len(selected_rows))[:5000], [1, 3001, 3008])
+    selection = RowSelection(slices, pieces)
+    results = (buffer.encode_pieces(selection), buffer.iter_arrays(selection))
+    for rows, encoded, array in zip(pieces, *results, strict=True):
+        expected = column.take(numpy.take(selected_rows, rows))
         assert decode_bytes(msgspec.msgpack.encode(encoded), expected).equals(expected)
-        offset += row_count
+        assert array.equals(expected)
 
 
 @pytest.mark.parametrize("rare_value", ["a secret of another piece", "sicrit"])
 def test_dictionary_has_only_the_values_of_its_piece(rare_value):
     column = pyarrow.array(["public", "common"] * 3000 + [rare_value])
-    first, _ = encode_column(pyarrow.chunked_array([column]), True, None, [6000, 1])
+    buffer = ColumnBuffer(column.type, True)
+    buffer.add_chunk(column)
+    (first,) = buffer.encode_pieces(RowSelection([slice(0, 6000)]))
     assert decode_column(first, 6000, column.type).dictionary.to_pylist() == ["public", "common"]
 
 

@@ -4,13 +4,21 @@ import pytest
 from msgspec.structs import replace
 
 from consentry.streams.buckets import encode_buckets
-from consentry.streams.codec.fixed_text import decode_fixed_text, encode_fixed_text, pack_fixed_text
+from consentry.streams.codec.fixed_text import (
+    TextPacker,
+    decode_fixed_text,
+    encode_fixed_text,
+    pack_records,
+)
 from consentry.streams.codec.segments import decode_segment
 from consentry.workers.interface import BucketHash
 
 
 def encode_values(values):
-    return encode_fixed_text(*pack_fixed_text([values[:5], values[5:]]))
+    packer = TextPacker()
+    packer.extend_layout(values[:5])
+    layout = packer.extend_layout(values[5:])
+    return encode_fixed_text(layout, pack_records(layout, values))
 
 
 def create_ids(count):

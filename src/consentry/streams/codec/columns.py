@@ -4,14 +4,11 @@ The decoder trusts nothing: it allocates a small multiple of the column's declar
 and returns a valid array or raises `ValueError`.
 """
 
-from collections.abc import Iterator, Sequence
-from itertools import accumulate, pairwise, starmap
 from typing import Annotated
 
 import numpy
 import pyarrow
 from msgspec import Meta, Struct
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from consentry.streams.codec.blocks import decode_block, encode_block
@@ -20,20 +17,16 @@ from consentry.streams.codec.fixed_text import (
     FixedText,
     decode_fixed_text,
     encode_fixed_text,
-    pack_fixed_text,
 )
 from consentry.streams.codec.integers import (
     SAMPLE_SIZE,
     EncodedIntegers,
     Integers,
     Planes,
-    Rows,
-    concatenate_views,
     decode_integers,
     decode_planes,
     encode_integers,
     encode_planes,
-    take_rows,
     view_array,
     wrap_array,
 )
@@ -44,7 +37,7 @@ STRING_DICTIONARY_TYPE = pyarrow.dictionary(pyarrow.int32(), pyarrow.string())
 # The largest share of distinct values in a sample for which a dictionary is built. A repeated UUID
 # saves 16 bytes that nothing else can compress, and a sample has fewer repeats than its column.
 _STRING_DISTINCT_SHARE_MAX, _PAIR_DISTINCT_SHARE_MAX = 0.5, 0.995
-_SMALL_DICTIONARY_SIZE = 256
+SMALL_DICTIONARY_SIZE = 256
 _WORD_FACTORS = 0x5851F42D4C957F2D ** numpy.arange(
     WIDTH_MAX // 8, dtype=numpy.int64
 )  # Wraps around
@@ -80,47 +73,6 @@ class EncodedColumn(Struct, frozen=True, array_like=True):
 
 def is_encodable(column_type: pyarrow.DataType) -> bool:
     return get_width(column_type) is not None
-
-
-def encode_column(
-    column: pyarrow.ChunkedArray, is_compressed: bool, rows: Rows, row_counts: Sequence[int]
-) -> Iterator[EncodedColumn]:
-    """Select `rows` of `column`, and encode consecutive pieces of them that have `row_counts`.
-
-    Strings become codes or planes once for all pieces, and before their rows are moved.
-    """
-    width = get_width(column.type)
-    if isinstance(column.type, pyarrow.BaseExtensionType):
-        column = pyarrow.chunked_array([chunk.storage for chunk in column.chunks])
-    validities: list[memoryview | None] = [None] * len(row_counts)
-    value_counts = list(row_counts)
-    if column.null_count:
-        is_valid = take_rows(read_validity(column), rows)
-        rows = numpy.flatnonzero(is_valid) if rows is None else rows.compress(is_valid)
-        for index, piece in enumerate(is_valid[item] for item in _list_ranges(row_counts)):
-            value_counts[index] = int(numpy.count_nonzero(piece))
-            if value_counts[index] < len(piece):
-                bitmap = numpy.packbits(piece, bitorder="little")
-                validities[index] = encode_block(bitmap.data, is_compressed)
-    ranges = _list_ranges(value_counts)
-    if width:
-        dtype = f"S{width}" if width > 8 else f"<i{width}"
-        values = take_rows(concatenate_views(column.chunks, dtype), rows)
-        # A decimal's high word is its sign, so its planes are smaller than a dictionary.
-        is_pair = width == 16 and not pyarrow.types.is_decimal(column.type)
-        pieces: Iterator[EncodedColumn] = (
-            _encode_fixed_width(values[item], is_compressed, is_pair) for item in ranges
-        )
-    else:
-        pieces = _encode_strings(column, rows, ranges, is_compressed)
-    return (
-        replace(
-            piece,
-            byte_count=piece.byte_count + (width or 4) * count + (count + 7) // 8 * bool(validity),
-            validity=validity,
-        )
-        for piece, count, validity in zip(pieces, row_counts, validities, strict=True)
-    )
 
 
 def decode_column(
@@ -182,19 +134,10 @@ def get_width(column_type: pyarrow.DataType) -> int | None:
     return None
 
 
-def _list_ranges(counts: Sequence[int]) -> list[slice]:
-    return list(starmap(slice, pairwise(accumulate(counts, initial=0))))
-
-
-def read_validity(column: pyarrow.ChunkedArray) -> NDArray[numpy.bool]:
-    return numpy.concatenate(
-        [
-            _unpack_bits(chunk.buffers()[0], chunk.offset + len(chunk))[chunk.offset :]
-            if chunk.null_count
-            else numpy.ones(len(chunk), numpy.bool)
-            for chunk in column.chunks
-        ]
-    )
+def read_validity(array: pyarrow.Array) -> NDArray[numpy.bool]:
+    if not array.null_count:
+        return numpy.ones(len(array), numpy.bool)
+    return _unpack_bits(array.buffers()[0], array.offset + len(array))[array.offset :]
 
 
 def _unpack_bits(bitmap: pyarrow.Buffer, count: int) -> NDArray[numpy.bool]:
@@ -202,7 +145,7 @@ def _unpack_bits(bitmap: pyarrow.Buffer, count: int) -> NDArray[numpy.bool]:
     return numpy.unpackbits(packed, count=count, bitorder="little").view(numpy.bool)
 
 
-def _has_repeats(column: pyarrow.ChunkedArray) -> bool:
+def has_repeats(column: pyarrow.Array) -> bool:
     sample = column.slice(0, SAMPLE_SIZE)
     distinct_count = len(sample.unique()) - bool(sample.null_count)
     return bool(distinct_count < _STRING_DISTINCT_SHARE_MAX * (len(sample) - sample.null_count))
@@ -225,7 +168,7 @@ def _extract_dictionary(
     return dictionary, view_array(encoded.dictionary, values.dtype.str)
 
 
-def _encode_fixed_width(values: numpy.ndarray, is_compressed: bool, is_pair: bool) -> EncodedColumn:
+def encode_fixed_width(values: numpy.ndarray, is_compressed: bool, is_pair: bool) -> EncodedColumn:
     width, dictionary = values.itemsize, None
     if is_pair and is_compressed:
         dictionary, values = _extract_dictionary(values, _PAIR_DISTINCT_SHARE_MAX)
@@ -239,7 +182,7 @@ def _encode_fixed_width(values: numpy.ndarray, is_compressed: bool, is_pair: boo
 
 def _encode_codes(codes: numpy.ndarray, size: int, is_compressed: bool) -> Dictionary:
     """Arrow numbers the values in the order of their first occurrences."""
-    if size > _SMALL_DICTIONARY_SIZE:
+    if size > SMALL_DICTIONARY_SIZE:
         is_repeat = codes[1:] <= numpy.maximum.accumulate(codes)[:-1]
         codes = numpy.concatenate([codes[:1], (codes[1:] + 1) * is_repeat])
     return Dictionary(size, encode_planes(codes, is_compressed))
@@ -249,7 +192,7 @@ def _decode_codes(dictionary: Dictionary, count: int) -> Integers:
     if not 0 < dictionary.size <= count:
         raise ValueError(f"dictionary size={dictionary.size} is not between 1 and count={count}")
     codes = decode_planes(dictionary.codes, count)
-    if dictionary.size > _SMALL_DICTIONARY_SIZE:
+    if dictionary.size > SMALL_DICTIONARY_SIZE:
         first_rows = numpy.flatnonzero(codes == 0)
         codes -= 1
         codes[first_rows] = numpy.arange(len(first_rows))
@@ -270,49 +213,18 @@ def _decode_fixed_width(encoded: Words | Text | FixedText, count: int, width: in
     return decode_integers(word, count).astype(f"<i{width}", copy=False)
 
 
-def _encode_strings(
-    column: pyarrow.ChunkedArray, rows: Rows, ranges: Sequence[slice], is_compressed: bool
-) -> Iterator[EncodedColumn]:
-    """`rows` must select no NULL. Each `byte_count` is that of the text alone."""
-    if is_compressed and (chunks := _view_fixed_text(column)):
-        if column.null_count:
-            rows = take_rows(read_validity(column).cumsum(dtype=numpy.intp), rows) - 1
-        layout, records = pack_fixed_text(chunks)
-        records = take_rows(records, rows)
-        return (_encode_records(layout, records[item]) for item in ranges)
-    if _has_repeats(column):
-        encoded = column.dictionary_encode().chunks
-        strings = encoded[0].dictionary
-        code_type = numpy.uint8 if len(strings) <= _SMALL_DICTIONARY_SIZE else numpy.int32
-        indices = [view_array(chunk.indices, "<i4").astype(code_type) for chunk in encoded]
-        codes = take_rows(numpy.concatenate(indices), rows)
-        return (_encode_repeats(codes[item], strings, is_compressed) for item in ranges)
-    whole = pyarrow.concat_arrays(column.chunks) if column.num_chunks > 1 else column.chunk(0)
-    pieces = (
-        whole[item] if rows is None else whole.take(wrap_array(rows[item], pyarrow.int64()))
-        for item in ranges
-    )
-    if len(ranges) == 1:
-        return (_encode_text(piece, is_compressed) for piece in pieces)
-    # A piece may have one length or repeats, although the whole has not.
-    return (
-        next(_encode_strings(pyarrow.chunked_array([piece]), None, [slice(None)], is_compressed))
-        for piece in pieces
-    )
-
-
-def _encode_records(layout: FixedText, records: numpy.ndarray) -> EncodedColumn:
+def encode_records(layout: FixedText, records: numpy.ndarray) -> EncodedColumn:
     dictionary, values = _extract_dictionary(records, _STRING_DISTINCT_SHARE_MAX)
     byte_count = len(records) * len(layout.minimums)
     return EncodedColumn(byte_count, None, dictionary, encode_fixed_text(layout, values))
 
 
-def _encode_repeats(
+def encode_repeats(
     codes: numpy.ndarray, strings: pyarrow.Array, is_compressed: bool
 ) -> EncodedColumn:
     """The result has only those of `strings` that `codes` name."""
     if not len(codes):
-        return _encode_text(strings[:0], is_compressed)
+        return encode_text(strings[:0], is_compressed)
     counts = numpy.bincount(codes, minlength=len(strings)) if codes.itemsize == 1 else None
     if counts is None or not counts.all():
         renumbered = wrap_array(codes, pyarrow.from_numpy_dtype(codes.dtype)).dictionary_encode()
@@ -320,10 +232,10 @@ def _encode_repeats(
         counts = numpy.bincount(codes)
     byte_count = int((counts * _read_strings(strings)[0]).sum())
     dictionary = _encode_codes(codes, len(strings), is_compressed)
-    return EncodedColumn(byte_count, None, dictionary, _encode_text(strings, is_compressed).values)
+    return EncodedColumn(byte_count, None, dictionary, encode_text(strings, is_compressed).values)
 
 
-def _encode_text(strings: pyarrow.Array, is_compressed: bool) -> EncodedColumn:
+def encode_text(strings: pyarrow.Array, is_compressed: bool) -> EncodedColumn:
     sizes, data = _read_strings(strings)
     text = Text(encode_planes(sizes, is_compressed), encode_block(data, is_compressed))
     return EncodedColumn(len(data), None, None, text)
@@ -337,23 +249,17 @@ def _read_strings(strings: pyarrow.Array) -> tuple[NDArray[numpy.int32], memoryv
     return offsets[1:] - offsets[:-1], data
 
 
-def _view_fixed_text(column: pyarrow.ChunkedArray) -> list[NDArray[numpy.bytes_]]:
-    """Return the strings that are not NULL, if they are many and have one length."""
-    if len(column) - column.null_count <= _SMALL_DICTIONARY_SIZE:
-        return []
-    views, width = [], 0
-    for chunk in column.chunks:
-        sizes, data = _read_strings(chunk)
-        if chunk.null_count:
-            sizes = sizes * read_validity(pyarrow.chunked_array([chunk]))
-            if sizes.sum() != len(data):  # Arrow lets a NULL have bytes.
-                sizes, data = _read_strings(chunk.drop_null())
-        if value_count := len(chunk) - chunk.null_count:
-            width = width or len(data) // value_count
-            if not 0 < width == sizes.max() <= WIDTH_MAX or len(data) != width * value_count:
-                return []
-            views.append(numpy.frombuffer(data, f"S{width}"))
-    return views
+def view_fixed_text(array: pyarrow.Array, width: int | None) -> NDArray[numpy.bytes_] | None:
+    """Return the strings that are not NULL, if all have one width: `width`, if it is given."""
+    sizes, data = _read_strings(array)
+    if array.null_count:
+        sizes = sizes * read_validity(array)
+        if sizes.sum() != len(data):  # Arrow lets a NULL have bytes.
+            sizes, data = _read_strings(array.drop_null())
+    width_max = int(sizes.max(initial=0))
+    width = width or width_max
+    is_fixed = width_max <= width and len(data) == width * (len(array) - array.null_count)
+    return numpy.frombuffer(data, f"S{width}") if is_fixed and 0 < width <= WIDTH_MAX else None
 
 
 def _decode_strings(

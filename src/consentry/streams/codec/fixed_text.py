@@ -4,7 +4,7 @@ An id has a constant byte at most positions, and a digit at the others. Neighbor
 range share a byte plane, which halves the work of zstd.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator
 from functools import lru_cache
 from typing import Annotated
 
@@ -32,41 +32,63 @@ class FixedText(Struct, frozen=True, array_like=True, tag=2):
     blocks: Annotated[list[memoryview], Meta(max_length=WIDTH_MAX)]  # One for each plane
 
 
-def pack_fixed_text(chunks: Sequence[NDArray[numpy.bytes_]]) -> tuple[FixedText, numpy.ndarray]:
-    """Return a `FixedText` without blocks, and for each string a record of its planes' bytes.
+class TextPacker:
+    """Finds the layout, a `FixedText` without blocks, that fits all strings so far."""
+
+    def __init__(self) -> None:
+        self.width: int | None = None
+        self._extremes: list[NDArray[numpy.uint8]] = []
+
+    def extend_layout(self, strings: NDArray[numpy.bytes_]) -> FixedText:
+        """The first call must have at least one string."""
+        rows = numpy.concatenate([*self._extremes, *map(_select_extremes, _iter_matrices(strings))])
+        minimums, maximums = rows.min(axis=0), rows.max(axis=0)
+        self.width, self._extremes = strings.itemsize, [numpy.stack([minimums, maximums])]
+        bit_counts = bytes(item.bit_length() for item in (maximums - minimums).tolist())
+        return FixedText(minimums.tobytes(), bit_counts, [])
+
+
+def pack_records(layout: FixedText, strings: NDArray[numpy.bytes_]) -> numpy.ndarray:
+    """Return for each string a record of its planes' bytes.
 
     An IBAN's record has 8 bytes, so it is moved and hashed four times as fast as the text.
     """
-    matrices = [
-        chunk[start : start + _BLOCK_ROW_COUNT].view(numpy.uint8).reshape(-1, chunk.itemsize)
-        for chunk in chunks
-        for start in range(0, len(chunk), _BLOCK_ROW_COUNT)
-    ]
-    extremes = numpy.concatenate(list(map(_select_extremes, matrices)))
-    minimums = extremes.min(axis=0)
-    bit_counts = bytes(item.bit_length() for item in (extremes.max(axis=0) - minimums).tolist())
-    planes = _list_planes(bit_counts)
+    planes = _list_planes(layout.bit_counts)
     record_size = 1 << max(len(planes) - 1, 0).bit_length()
-    records, start = numpy.zeros((sum(map(len, chunks)), record_size), numpy.uint8), 0
-    for matrix in matrices:
+    records, start = numpy.zeros((len(strings), record_size), numpy.uint8), 0
+    for matrix in _iter_matrices(strings):
         for index, shifts in enumerate(planes):
             plane = numpy.zeros(len(matrix), numpy.uint8)
             for position, shift in shifts.items():
                 offsets = matrix[:, position].copy()
-                offsets -= minimums[position]
+                offsets -= layout.minimums[position]
                 offsets *= 1 << shift  # NumPy does not vectorize a shift of bytes.
                 plane |= offsets
             records[start : start + len(matrix), index] = plane
         start += len(matrix)
-    dtype = f"S{record_size}" if record_size > 8 else f"<i{record_size}"
-    return FixedText(minimums.tobytes(), bit_counts, []), records.view(dtype).ravel()
+    return records.ravel().view(f"S{record_size}" if record_size > 8 else f"<i{record_size}")
+
+
+def unpack_records(layout: FixedText, records: numpy.ndarray) -> NDArray[numpy.bytes_]:
+    data = _join_planes(layout, _split_records(layout, records), len(records))
+    return data.view(f"S{len(layout.minimums)}")
 
 
 def encode_fixed_text(layout: FixedText, records: numpy.ndarray) -> FixedText:
-    """`layout` and `records`, or any selection of them, come from `pack_fixed_text`."""
-    data, plane_count = records.view(numpy.uint8), len(_list_planes(layout.bit_counts))
-    planes = (data[index :: records.itemsize].copy() for index in range(plane_count))
+    """`records`, or any selection of them, come from `pack_records` with `layout`."""
+    planes = _split_records(layout, records)
     return replace(layout, blocks=[encode_block(item.data, True, is_plane=True) for item in planes])
+
+
+def _split_records(layout: FixedText, records: numpy.ndarray) -> Iterator[NDArray[numpy.uint8]]:
+    data, plane_count = records.view(numpy.uint8), len(_list_planes(layout.bit_counts))
+    return (data[index :: records.itemsize].copy() for index in range(plane_count))
+
+
+def _iter_matrices(strings: NDArray[numpy.bytes_]) -> Iterator[NDArray[numpy.uint8]]:
+    for start in range(0, len(strings), _BLOCK_ROW_COUNT):
+        block = strings[start : start + _BLOCK_ROW_COUNT]
+        yield block.view(numpy.uint8).reshape(-1, strings.itemsize)
 
 
 def _select_extremes(matrix: NDArray[numpy.uint8]) -> NDArray[numpy.uint8]:
@@ -81,12 +103,19 @@ def _select_extremes(matrix: NDArray[numpy.uint8]) -> NDArray[numpy.uint8]:
 
 def decode_fixed_text(encoded: FixedText, count: int) -> NDArray[numpy.uint8]:
     """Return the concatenated strings. Raises `ValueError` unless `encoded` has `count` of them."""
-    minimums, bit_counts, width = encoded.minimums, encoded.bit_counts, len(encoded.minimums)
+    bit_counts, width = encoded.bit_counts, len(encoded.minimums)
     if len(bit_counts) != width or max(bit_counts) > 8:
         raise ValueError(f"expected width={width} bit counts of at most 8")
+    planes = (numpy.frombuffer(decode_block(item, count), numpy.uint8) for item in encoded.blocks)
+    return _join_planes(encoded, planes, count)
+
+
+def _join_planes(
+    layout: FixedText, planes: Iterable[NDArray[numpy.uint8]], count: int
+) -> NDArray[numpy.uint8]:
+    minimums, bit_counts, width = layout.minimums, layout.bit_counts, len(layout.minimums)
     data = numpy.frombuffer(bytearray(minimums) * count, numpy.uint8)
-    for shifts, block in zip(_list_planes(bit_counts), encoded.blocks, strict=True):
-        plane = numpy.frombuffer(decode_block(block, count), numpy.uint8)
+    for shifts, plane in zip(_list_planes(bit_counts), planes, strict=True):
         for position, shift in shifts.items():
             offsets = plane // (1 << shift)
             offsets &= (1 << bit_counts[position]) - 1

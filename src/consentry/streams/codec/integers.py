@@ -4,7 +4,6 @@ A plane holds one byte of every value, so each gets its own Huffman code. Arithm
 which makes every step reversible for any input. journal/encodings.md has the measurements.
 """
 
-from collections.abc import Sequence
 from typing import Annotated, TypeAlias
 
 import numpy
@@ -151,11 +150,6 @@ def view_array(array: pyarrow.Array, dtype: str) -> numpy.ndarray:
     """Return the value buffer of a fixed-width array. `to_numpy` would import pandas."""
     offset = array.offset * numpy.dtype(dtype).itemsize
     return numpy.frombuffer(array.buffers()[1] or b"", dtype, len(array), offset)
-
-
-def concatenate_views(chunks: Sequence[pyarrow.Array], dtype: str) -> numpy.ndarray:
-    views = [view_array(chunk, dtype) for chunk in chunks]
-    return views[0] if len(views) == 1 else numpy.concatenate(views)
 
 
 def take_rows(values: numpy.ndarray, rows: Rows) -> numpy.ndarray:

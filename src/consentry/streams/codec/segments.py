@@ -11,15 +11,16 @@ from pyarrow.compute import call_function
 from consentry.columnar.validation import validate_column
 from consentry.model.thresholds import get_thresholds
 from consentry.streams.codec.blocks import decode_block, encode_block
+from consentry.streams.codec.column_buffer import ColumnBuffer
 from consentry.streams.codec.columns import (
     STRING_DICTIONARY_TYPE,
     EncodedColumn,
     decode_column,
-    encode_column,
     is_encodable,
 )
-from consentry.streams.codec.integers import Rows, wrap_array
-from consentry.streams.codec.row_order import find_sort_keys, sort_indexes
+from consentry.streams.codec.integers import Rows
+from consentry.streams.codec.row_order import find_sort_column, sort_indexes
+from consentry.streams.codec.selection import RowSelection, take_array
 from consentry.streams.codec.value_checks import check_values
 from consentry.workers.messages import Segment
 
@@ -178,48 +179,90 @@ def encode_segment(
         stream = _write_stream(_clear_columns(batch, is_encodable))
         data = encode_block(stream, is_compressed)
         return Segment(row_count, len(data), None if data is stream else len(stream)), data
-    table = pyarrow.Table.from_batches([batch])
-    keys = find_sort_keys(table) if is_unordered and is_compressed else None
-    rows = None if keys is None else sort_indexes(keys, None)
-    return next(pack_segments(table, is_compressed, rows, [row_count]))
+    buffer = TableBuffer(batch.schema, is_compressed)
+    buffer.add_batch(batch)
+    if is_unordered:
+        buffer.choose_sort_column(RowSelection())
+    selection = RowSelection(pieces=[buffer.sort_rows(RowSelection())])
+    return next(buffer.pack_segments(selection, [row_count]))
 
 
-def pack_segments(
-    table: pyarrow.Table, is_compressed: bool, rows: Rows, row_counts: Sequence[int]
-) -> Iterator[EncodedSegment]:
-    """Select `rows` of `table`, and yield a segment for each of the packable `row_counts`."""
-    encoded, other_indexes = [], []
-    for index, column in enumerate(table.columns):
-        if is_encodable(column.type):
-            encoded.append(encode_column(column, is_compressed, rows, row_counts))
-        else:
-            other_indexes.append(index)
-    others = select_rows(table.select(other_indexes), rows, row_counts) if other_indexes else None
-    schema = table.schema.serialize().to_pybytes()
-    for row_count, *columns in zip(row_counts, *encoded, strict=True):
-        stream = _write_stream(next(others)) if others else memoryview(b"")
-        packed = _PackedBatch(schema, columns, len(stream), encode_block(stream, is_compressed))
-        data = memoryview(msgspec.msgpack.encode(packed))
-        unpacked_byte_count = len(stream) + sum(column.byte_count for column in columns)
-        yield Segment(row_count, len(data), None, unpacked_byte_count), data
+class TableBuffer:
+    """Holds batches until selections of their rows are encoded. Each batch is a chunk."""
+
+    def __init__(
+        self, schema: pyarrow.Schema, is_compressed: bool, keeps_text: bool = False
+    ) -> None:
+        """See `ColumnBuffer` for `keeps_text`."""
+        self._schema = schema
+        self._schema_bytes = schema.serialize().to_pybytes()
+        self._is_compressed = is_compressed
+        self._columns = {
+            index: ColumnBuffer(column_type, is_compressed, keeps_text)
+            for index, column_type in enumerate(schema.types)
+            if is_encodable(column_type)
+        }
+        self._other_chunks: dict[int, list[pyarrow.Array]] = {
+            index: [] for index in range(len(schema)) if index not in self._columns
+        }
+        self._other_byte_count = 0
+        self._sort_column: ColumnBuffer | None = None
+
+    @property
+    def byte_count(self) -> int:
+        return self._other_byte_count + sum(item.byte_count for item in self._columns.values())
+
+    def add_batch(self, batch: pyarrow.RecordBatch, order: Rows = None) -> None:
+        """The chunk has the rows of `batch` in `order`. Without one, it is only packed whole."""
+        for index, column in self._columns.items():
+            column.add_chunk(batch.column(index), order)
+        for index, chunks in self._other_chunks.items():
+            array, plain_type = batch.column(index), _replace_views(self._schema.field(index)).type
+            chunks.append(array if order is None else take_array(_cast(array, plain_type), order))
+            self._other_byte_count += chunks[-1].get_total_buffer_size()
+
+    def choose_sort_column(self, sample: RowSelection) -> None:
+        if self._is_compressed and not self._other_chunks:
+            self._sort_column = find_sort_column(list(self._columns.values()), sample)
+
+    def sort_rows(self, selection: RowSelection) -> Rows:
+        """Return the order of the one piece by the column from `choose_sort_column`, if any."""
+        result = self._sort_column and self._sort_column.read_sort_keys(selection)
+        return sort_indexes(result[0]) if result else None
+
+    def pack_segments(
+        self, selection: RowSelection, row_counts: Sequence[int]
+    ) -> Iterator[EncodedSegment]:
+        """Yield a segment for each piece. Their `row_counts` must be packable."""
+        encoded = [column.encode_pieces(selection) for column in self._columns.values()]
+        others = self.iter_batches(selection, list(self._other_chunks))
+        for row_count, *columns in zip(row_counts, *encoded, strict=True):
+            stream = _write_stream(next(others)) if self._other_chunks else memoryview(b"")
+            block = encode_block(stream, self._is_compressed)
+            packed = _PackedBatch(self._schema_bytes, columns, len(stream), block)
+            data = memoryview(msgspec.msgpack.encode(packed))
+            unpacked_byte_count = len(stream) + sum(column.byte_count for column in columns)
+            yield Segment(row_count, len(data), None, unpacked_byte_count), data
+
+    def iter_batches(
+        self, selection: RowSelection, indexes: Sequence[int]
+    ) -> Iterator[pyarrow.RecordBatch]:
+        """Yield the columns `indexes` of each piece. They must still pass `encode_segment`."""
+        schema = pyarrow.schema(map(self._schema.field, indexes), self._schema.metadata)
+        columns = (
+            self._columns[index].iter_arrays(selection)
+            if index in self._columns
+            else selection.iter_arrays(self._other_chunks[index])
+            for index in indexes
+        )
+        for arrays in zip(*columns, strict=True):
+            yield pyarrow.RecordBatch.from_arrays(
+                list(map(_cast, arrays, schema.types)), schema=schema
+            )
 
 
-def select_rows(
-    table: pyarrow.Table, rows: Rows, row_counts: Sequence[int]
-) -> Iterator[pyarrow.RecordBatch]:
-    """Select `rows` of `table`, and yield consecutive batches of them that have `row_counts`."""
-    schema, offset = table.schema, 0
-    if rows is not None and (plain := pyarrow.schema(map(_replace_views, schema))) != schema:
-        table = table.cast(plain)
-    batches = table.to_batches()
-    whole = batches[0] if len(batches) == 1 else pyarrow.concat_batches(batches)
-    for row_count in row_counts:
-        if rows is None:
-            batch = whole.slice(offset, row_count)
-        else:
-            batch = whole.take(wrap_array(rows[offset : offset + row_count], pyarrow.int64()))
-        yield batch if batch.schema == schema else batch.cast(schema)
-        offset += row_count
+def _cast(array: pyarrow.Array, arrow_type: pyarrow.DataType) -> pyarrow.Array:
+    return array if array.type == arrow_type else array.cast(arrow_type)
 
 
 def _replace_views(field: pyarrow.Field) -> pyarrow.Field:
