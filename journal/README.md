@@ -21,7 +21,7 @@ failed. An entry describes the code of its time, and a later entry may replace p
 | Structure | [source-layout](source-layout.md), [task-graph](task-graph.md), [invalidation](invalidation.md), [data-plane-constants](data-plane-constants.md), [manual](manual.md) | |
 | Correctness | [promises](promises.md), [fault-testing](fault-testing.md), [simulation](simulation.md), [differential-testing](differential-testing.md), [mechanism-pairs](mechanism-pairs.md), [review](review.md), [second-review](second-review.md), [library-assumptions](library-assumptions.md), [fault-run-coverage](fault-run-coverage.md), [independent-check-0.6](independent-check-0.6.md) | |
 | Upgrades | [versions](versions.md), [release-0.6](release-0.6.md), [checks-after-the-fixes](checks-after-the-fixes.md) | |
-| Measurements | [full-size-workload](full-size-workload.md), [workload-with-literals](workload-with-literals.md), [full-size-results](full-size-results.md), [full-size-0.6](full-size-0.6.md), [one-machine-results](one-machine-results.md), [one-machine-0.6](one-machine-0.6.md), [figures-0.3.0](figures-0.3.0.md), [baseline](baseline.md), [roofline](roofline.md), [data-plane-floors](data-plane-floors.md), [ablations](ablations.md), [removed-mechanisms](removed-mechanisms.md), [real-machines](real-machines.md), [targets](targets.md) | [benchmark-method](benchmark-method.md) |
+| Measurements | [full-size-workload](full-size-workload.md), [workload-with-literals](workload-with-literals.md), [full-size-results](full-size-results.md), [full-size-0.6](full-size-0.6.md), [full-size-queues](full-size-queues.md), [one-machine-results](one-machine-results.md), [one-machine-0.6](one-machine-0.6.md), [figures-0.3.0](figures-0.3.0.md), [baseline](baseline.md), [roofline](roofline.md), [data-plane-floors](data-plane-floors.md), [ablations](ablations.md), [removed-mechanisms](removed-mechanisms.md), [real-machines](real-machines.md), [targets](targets.md) | [benchmark-method](benchmark-method.md) |
 
 ## Names
 
