@@ -68,3 +68,8 @@ Two staged runs and six medium jobs at once, alternated three times, with checke
 |---|---|---|---|
 | Before | 12.7, 13.6, 14.4 | 17.4, 18.4, 19.0 | 9.0, 9.9, 10.2; 10.6, 11.4, 10.8 |
 | After | 11.7, 12.5, 11.0 | 16.7, 19.2, 15.5 | 7.9, 8.6, 7.3; 10.5, 10.8, 10.2 |
+
+## A run's share is at most two thirds
+
+At first, only the share of bytes had that bound. At full size, with a limit of 20,000 descriptors, one self-join's descriptors took a node's whole capacity. A run
+of 68 MB of the same analyst then waited 85 s for it, and ended the wave. The bound now applies to descriptors too.

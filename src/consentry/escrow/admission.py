@@ -84,11 +84,10 @@ class Reservation:
         admission, capacity = self._admission, self._admission.stages.capacity
         # The other half is for connections, and for jobs without stages.
         descriptors_max = admission.descriptor_count / 2 / (_STAGED_RUN_EXEMPT_COUNT + 1)
-        weight = max(
-            min(input_bytes, capacity * 2 // 3),
-            capacity // max(_STAGED_RUN_COUNT // node_count, 2),
-            int(capacity * min(descriptor_count * node_count / descriptors_max, 1)),
-        )
+        share = max(input_bytes, int(capacity * descriptor_count * node_count / descriptors_max))
+        # One large run leaves room for a small one, which would otherwise wait for its transfer.
+        weight_min = capacity // max(_STAGED_RUN_COUNT // node_count, 3)
+        weight = max(min(share, capacity * 2 // 3), weight_min)
         self.is_large, self._priority.size = True, max(input_bytes, self._priority.size)
         self._release(admission.disk)
         if staged_bytes <= _UNCOUNTED_BYTES_MAX:

@@ -198,6 +198,18 @@ def test_staged_runs_are_admitted_by_count_bytes_and_descriptors():
         assert count_admitted_runs(map(str, range(run_count)), GIB, 10_000) == 3
 
 
+def test_small_staged_run_does_not_wait_for_one_with_many_descriptors():
+    async def run():
+        admission = Admission(LIMITS)
+        with admission.create_reservation("a") as large, admission.create_reservation("a") as small:
+            await large.admit_stages(100 * GIB, 10_000, 5, 0)
+            waiter = asyncio.create_task(small.admit_stages(GIB, 100, 5, 0))
+            await run_ready_tasks()
+            assert waiter.done()
+
+    asyncio.run(run())
+
+
 def test_run_that_waits_for_stages_holds_no_disk_share():
     """The admitted run may need that share before it can end."""
 
@@ -210,7 +222,7 @@ def test_run_that_waits_for_stages_holds_no_disk_share():
             await admitted.admit_stages(GIB, 10_000, 5, 0)
             for item in queued:
                 await item.reserve_disk(32 * GIB)
-            waiters = [asyncio.create_task(item.admit_stages(GIB, 100, 5, 0)) for item in queued]
+            waiters = [asyncio.create_task(item.admit_stages(GIB, 10_000, 5, 0)) for item in queued]
             await asyncio.wait_for(admitted.reserve_disk(32 * GIB), 30)
             assert not any(waiter.done() for waiter in waiters)
 
