@@ -23,6 +23,7 @@ _ARROW_BYTES_PER_CALL = 256 << 20  # Some rows take almost no bytes once encoded
 
 _member: str
 _spill_directory: str
+_call_size_factor = 1
 _segments: Iterator[tuple[int, EncodedSegment]] = iter(())
 
 
@@ -58,7 +59,9 @@ def collect_keys(scan: Scan) -> tuple[JoinKeys | None]:
 
 def start_scan(scan: Scan, is_compressed: bool, thread_count: int) -> ScanOutput:
     """Return the first segments of `scan`. `continue_scan` returns the next."""
-    global _segments
+    global _call_size_factor, _segments
+    # Only an output of one call is cached, and a task that hashes rows is larger.
+    _call_size_factor = 1 if scan.bucket_hash is None else 2
     database.apply_settings(threads=thread_count)
     _segments = scans.iter_bucket_segments(scan, _member, is_compressed)
     return continue_scan()
@@ -73,7 +76,10 @@ def continue_scan() -> ScanOutput:
             spool.write(data)
             buckets.append(bucket)
             arrow_bytes += segment.arrow_byte_count
-            if spool.byte_count >= _OUTPUT_BYTES_PER_CALL or arrow_bytes >= _ARROW_BYTES_PER_CALL:
+            size = max(
+                spool.byte_count / _OUTPUT_BYTES_PER_CALL, arrow_bytes / _ARROW_BYTES_PER_CALL
+            )
+            if size >= _call_size_factor:
                 is_last = False
                 break
     except OSError as error:

@@ -9,10 +9,11 @@ from msgspec.structs import replace
 
 from consentry.model.thresholds import get_thresholds
 from consentry.workers.interface import Scan
-from consentry.workers.messages import BUCKETED_BYTES_MAX
+from consentry.workers.messages import BUCKETED_BYTES_MAX, BUCKETED_ROW_COUNT_MAX
 
 # Encoding and sending a byte costs about as much CPU time as filtering this many.
 OUTPUT_COST_FACTOR = 4
+_BUCKETED_ARROW_BYTES_MAX = 208 << 20  # A scanner holds ids and repeated text in far fewer bytes
 
 
 @dataclass(frozen=True, slots=True)
@@ -100,11 +101,13 @@ def _iter_tasks(input_index: int, scan: Scan) -> Iterator[ScanTask]:
         else thresholds.scan_task_cost / row_cost
     )
     if scan.bucket_hash is not None and estimate.output_row_bytes:
-        output_bytes = min(
-            scan.bucket_hash.bucket_count * thresholds.bucket_segment_bytes, BUCKETED_BYTES_MAX
-        )
-        target = min(output_bytes / estimate.output_row_bytes, thresholds.aggregated_row_count_max)
-        row_count_max = max(row_count_max, target)
+        output_bytes = scan.bucket_hash.bucket_count * thresholds.bucket_segment_bytes
+        limits = [(BUCKETED_BYTES_MAX, thresholds.aggregated_row_count_max)]
+        if not scan.spec.is_grouped:  # A hash table would need that memory.
+            limits.append((_BUCKETED_ARROW_BYTES_MAX, BUCKETED_ROW_COUNT_MAX))
+        for bytes_max, count_max in limits:
+            target = min(min(output_bytes, bytes_max) / estimate.output_row_bytes, count_max)
+            row_count_max = max(row_count_max, target)
     proved_terms = estimate.proved_terms or (frozenset(),) * len(scan.parts)
     specs = {indexes: scan.spec.omit_terms(indexes) for indexes in set(proved_terms)}
     are_shared = [not specs[indexes].has_run_inputs for indexes in proved_terms]
