@@ -53,7 +53,7 @@ async def check_window(escrow, owner, paths, low):
 
 
 def list_cached_outputs(owner):
-    return [entry.data for _, entry in owner.engine._scanners.cache._entries.list_items()]
+    return [entry.data for entry in owner.engine._scanners.cache._entries.values()]
 
 
 def test_concurrent_and_later_runs_share_the_parts_inside_their_windows(
