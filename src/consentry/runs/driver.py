@@ -163,7 +163,7 @@ class Driver:
             for approver in approvers:
                 self.collector.accept_reply(approver, report.replies[approver], self.collector.slot)
             self._show_execution(escrow)
-            self.progress.queue_entry.report_approval()
+            self.progress.queue_entry.report_approval(escrow)
             self.progress.queue_entry.report_execution()
 
     def accept_wait(self, escrow: str, report: ReportWait) -> None:
@@ -230,7 +230,7 @@ class Driver:
             self.progress.stopwatch.enter_phase("approval")
             await self._collect_approvals(entry, others)
             if not self.has_called_escrow:
-                self.progress.queue_entry.report_approval()
+                self.progress.queue_entry.report_approval(entry.contract.escrows[0])
             await self.progress.wait_for_admission()
             if (parent := entry.contract.parent) is not None and parent.is_scheduled:
                 check = partial(self._check_window, self.run.user, parent.created_at)

@@ -29,6 +29,7 @@ _SLOT_SECONDS_MAX = 5.0  # So that a silent member blocks no other run
 _EXECUTION_SLOT_FACTOR = 2.0
 # The approvals of this many runs after an idle period do not lower the limit.
 BURST_RUN_COUNT = 96
+BURST_RUN_COUNT_PER_ESCROW = 8  # With more, this node's own runs may be what delays the escrow.
 _NEW_RUN_WAIT_SECONDS_MAX = 3.0  # A failover is shorter, and must not put a run behind a backlog.
 
 
@@ -50,7 +51,9 @@ class _FairLimiter:
     def __init__(self, limit_min: int, limit_max: int, *, slots_per_user_min: int = 0) -> None:
         self.limit = float(limit_max)
         self.queues: dict[str, dict[_Slot, None]] = {}  # By user, least recently served first
-        self.request_count = 0  # Since it was last idle
+        # Both since it was last idle
+        self.request_count = 0
+        self.approval_counts: Counter[str] = Counter()  # By escrow
         self._limit_min, self._limit_max = limit_min, limit_max
         self._slots_per_user_min = slots_per_user_min
         self._expiry_timers: dict[_Slot, asyncio.TimerHandle] = {}  # Of the granted slots
@@ -63,7 +66,9 @@ class _FairLimiter:
 
     def request_slot(self, user: str) -> _Slot:
         slot = _Slot(user)
-        self.request_count = 1 if self.is_idle else self.request_count + 1
+        if self.is_idle:
+            self.request_count, self.approval_counts = 0, Counter()
+        self.request_count += 1
         self.queues.setdefault(user, {})[slot] = None
         self._grant_slots()
         return slot
@@ -182,10 +187,15 @@ class QueueEntry:
             delay_seconds = _EXECUTION_SLOT_FACTOR * (_get_time() - self._changed_at)
             self._queue.new_runs.expire_slot(self._held[1], delay_seconds)
 
-    def report_approval(self) -> None:
+    def report_approval(self, escrow: str) -> None:
         if self._held is not None and not self.is_resumed:
             limiter, seconds = self._queue.new_runs, _get_time() - self._changed_at
-            if seconds <= _APPROVAL_SECONDS_MAX or limiter.request_count > BURST_RUN_COUNT:
+            limiter.approval_counts[escrow] += 1
+            if (
+                seconds <= _APPROVAL_SECONDS_MAX
+                or limiter.request_count > BURST_RUN_COUNT
+                or limiter.approval_counts[escrow] > BURST_RUN_COUNT_PER_ESCROW
+            ):
                 limiter.record_delay(seconds, _APPROVAL_SECONDS_MAX)
 
     def report_permit_delay(self, seconds: float) -> None:

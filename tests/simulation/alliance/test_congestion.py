@@ -48,9 +48,7 @@ def test_flood_is_queued_and_refused_without_delaying_a_colleague(monkeypatch):
     run_simulation(run_scenario())
 
 
-def test_slow_approvals_lower_the_limit_until_they_are_fast_again(monkeypatch):
-    monkeypatch.setattr(queue, "BURST_RUN_COUNT", 0)
-
+def test_slow_approvals_lower_the_limit_until_they_are_fast_again():
     async def run_scenario():
         async with start_workload(0) as workload:
             [gateway] = workload.world.list_machines(REQUESTER)
@@ -74,6 +72,7 @@ def test_slow_approvals_lower_the_limit_until_they_are_fast_again(monkeypatch):
 @pytest.mark.parametrize(("run_count", "is_queued"), [(16, False), (17, True)])
 def test_only_a_lasting_congestion_lowers_the_limit(monkeypatch, run_count, is_queued):
     monkeypatch.setattr(queue, "BURST_RUN_COUNT", 16)
+    monkeypatch.setattr(queue, "BURST_RUN_COUNT_PER_ESCROW", 100)
 
     async def run_scenario():
         async with start_workload(0) as workload:
