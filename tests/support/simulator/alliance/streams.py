@@ -111,7 +111,11 @@ class Stream:
     async def send_buckets(self, scan, buckets, run_id, keys=()):
         self.scans, self.keys = [scan] * len(buckets), tuple(keys)
         bucket_hash = scan.bucket_hash
-        check_engine_version(self.sender, bucket_hash.engine_version)
+        try:
+            check_engine_version(self.sender, bucket_hash.engine_version)
+        except ConflictError as error:  # A scan's error is sent before the release is aborted.
+            self._receiver_process.call_later(0.0, self._finish, ConflictError(str(error)))
+            raise
         self.inputs = [
             (scan.spec, select_bucket(list_slices(scan), bucket_hash.sql, bucket, count))
             for bucket in buckets
