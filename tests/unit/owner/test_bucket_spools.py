@@ -33,8 +33,8 @@ class FakeOwner:
     async def estimate_scan(self, scan):
         return scan
 
-    async def send_bucket(self, run_id, bucket, table="t"):
-        estimate = ScanEstimate((1,), 8, SPOOL_BYTES, ())
+    async def send_bucket(self, run_id, bucket, table="t", expected_bytes=SPOOL_BYTES):
+        estimate = ScanEstimate((1,), 8, expected_bytes, ())
         bucket_hash = BucketHash("hash(n)", 2, "")
         scan = Scan(ScanSpec(table, (), ()), (), (), (), bucket_hash, estimate=estimate)
         with self.spools.open_spool(run_id, scan, [bucket], False) as spool:
@@ -74,6 +74,18 @@ def test_excess_spools_wait_for_disk_space(run_count):
         owner = FakeOwner(8)
         await asyncio.gather(*(pull_buckets(str(i), [(owner, "t")]) for i in range(run_count)))
         assert (owner.peak_bytes, owner.scan_count) == (4 * SPOOL_BYTES, run_count)
+
+    SimulatedLoop().run(run())
+
+
+def test_small_spool_does_not_wait_for_large_ones():
+    async def run():
+        owner = FakeOwner(8)
+        large = asyncio.gather(*(pull_buckets(str(i), [(owner, "t")]) for i in range(16)))
+        await asyncio.sleep(0.1)
+        async with asyncio.timeout(2.5):
+            await owner.send_bucket("small", 0, expected_bytes=128 << 20)
+        await large
 
     SimulatedLoop().run(run())
 

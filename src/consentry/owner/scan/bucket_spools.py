@@ -19,6 +19,9 @@ _IDLE_TIMEOUT_SECONDS = 60.0  # A later request costs another scan
 _CONTENDED_IDLE_TIMEOUT_SECONDS = 10.0  # While another spool waits for disk space
 _DISK_CHECK_INTERVAL_SECONDS = 0.25
 _DISK_SHARE = 0.5  # Of the space above the reserve. The rest is for other scans, jobs and tables
+# Small spools have a share of their own, since large ones hold theirs while they wait for scanners.
+_SMALL_DISK_SHARE = 0.2
+_SMALL_SPOOL_BYTES_MAX = 256 << 20
 
 
 class BucketSpool:
@@ -35,6 +38,7 @@ class BucketSpool:
         self.run_id = run_id
         self.expected_bytes: float | None = None  # On the disk, like `written_bytes`
         self.written_bytes = 0
+        self.is_small = False  # By its estimate
         self.is_admitted = asyncio.Event()
         self._on_estimate = on_estimate
         self.priority = Priority(scan.requester)  # By the size of all buckets
@@ -91,6 +95,7 @@ class BucketSpool:
         if is_compressed:
             stored_bytes = sum(part.byte_count for part in scan.parts)
             self.expected_bytes = min(self.expected_bytes, stored_bytes)
+        self.is_small = self.expected_bytes <= _SMALL_SPOOL_BYTES_MAX
         self._on_estimate()
         await self.is_admitted.wait()
         await Transfer(scanners, [scan], self, is_compressed).send_rows()
@@ -99,6 +104,32 @@ class BucketSpool:
     def _close_files(self) -> None:
         for output in self._outputs:
             next(iter(output.values())).file.close()
+
+
+def _get_disk_bytes(spool: BucketSpool) -> float:
+    return max(spool.expected_bytes or 0, spool.written_bytes)
+
+
+def _admit_in_order(spools: Sequence[BucketSpool], room_bytes: float) -> bool:
+    """Return whether all of `spools` are admitted.
+
+    A run needs all its spools at once, so only its first one waits.
+    """
+    admitted = [spool for spool in spools if spool.is_admitted.is_set()]
+    run_ids = {spool.run_id for spool in admitted}
+    room_bytes -= sum(map(_get_disk_bytes, admitted))
+    is_full = False
+    for spool in spools:
+        if spool.is_admitted.is_set():
+            continue
+        has_room = not is_full and _get_disk_bytes(spool) <= room_bytes
+        if has_room or not run_ids or spool.run_id in run_ids:
+            room_bytes -= _get_disk_bytes(spool)
+            run_ids.add(spool.run_id)
+            spool.is_admitted.set()
+        else:
+            is_full = True
+    return not is_full
 
 
 class BucketSpools:
@@ -137,28 +168,16 @@ class BucketSpools:
             self._delete_spool(key)
 
     def _admit_spools(self) -> None:
-        """Start the scans for which the disk has room, oldest first.
-
-        A run needs all its spools at once, so only its first on this node waits.
-        """
+        """Start the scans for which the disk has room: the smallest first, or else the oldest."""
         if self._disk_timer is not None:
             self._disk_timer.cancel()
-        admitted = [spool for spool in self._spools.values() if spool.is_admitted.is_set()]
-        run_ids = {spool.run_id for spool in admitted}
+        spools = [spool for spool in self._spools.values() if spool.expected_bytes is not None]
         free_bytes = shutil.disk_usage(self._scanners.spill_directory).free - DISK_RESERVE_BYTES
-        room_bytes = _DISK_SHARE * (free_bytes + sum(spool.written_bytes for spool in admitted))
-        room_bytes -= sum(max(spool.expected_bytes or 0, spool.written_bytes) for spool in admitted)
-        is_full = False
-        for spool in self._spools.values():
-            if spool.expected_bytes is None or spool.is_admitted.is_set():
-                continue
-            has_room = not is_full and spool.expected_bytes <= room_bytes
-            if has_room or not run_ids or spool.run_id in run_ids:
-                room_bytes -= spool.expected_bytes
-                run_ids.add(spool.run_id)
-                spool.is_admitted.set()
-            else:
-                is_full = True
+        disk_bytes = free_bytes + sum(spool.written_bytes for spool in spools)
+        small = sorted((spool for spool in spools if spool.is_small), key=_get_disk_bytes)
+        large = [spool for spool in spools if not spool.is_small]
+        is_full = not _admit_in_order(small, _SMALL_DISK_SHARE * disk_bytes)
+        is_full |= not _admit_in_order(large, _DISK_SHARE * disk_bytes)
         if is_full:
             self._delete_idle_spool()
             loop = asyncio.get_running_loop()
