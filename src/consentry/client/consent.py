@@ -36,8 +36,10 @@ from consentry.wire.views import (
     RevocationStatus,
 )
 
-# A node that cannot record a revocation within this time loses it to the next node.
+# An impaired node that cannot record a revocation within this time loses it to the next node.
 REVOKE_WAIT_SECONDS_MAX = 2.0
+# Any other node is only busy, and gets this long, since each further copy adds to the load.
+RECORDING_TIMEOUT_SECONDS = 10.0
 
 
 class ScopeArguments(TypedDict, total=False):
@@ -169,6 +171,7 @@ class ConsentMethods(ClientBase):
 
         async def revoke_at(endpoint: Endpoint) -> RevocationStatus:
             nonlocal pending
+            recording_deadline = Deadline(RECORDING_TIMEOUT_SECONDS)
             while True:
                 wait_seconds = min(deadline.get_wait_seconds(), REVOKE_WAIT_SECONDS_MAX)
                 body = RevokeRequest(
@@ -183,7 +186,9 @@ class ConsentMethods(ClientBase):
                         pending = error
                     if deadline.is_expired:
                         raise pending from None
-                    if not error.recorded:
+                    if not error.recorded and (
+                        recording_deadline.is_expired or await endpoint.is_impaired()
+                    ):
                         raise UnavailableError(str(error)) from None
 
         # The first nodes carry the analyses, and the last is the one that failed, if any has.

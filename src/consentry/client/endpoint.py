@@ -136,6 +136,15 @@ class Endpoint:
         except (aiohttp.ClientError, OSError) as error:
             raise UnavailableError(f"{self.url}: {error or type(error).__name__}") from None
 
+    async def is_impaired(self) -> bool:
+        """Return whether the node fails a strict probe, or does not answer it in time."""
+        try:
+            async with asyncio.timeout(SILENCE_SECONDS_MAX):
+                await self.request("GET", "/v1/health/ready", bytes, query={"is_strict": "true"})
+        except (ConsentryError, TimeoutError):
+            return True
+        return False
+
     async def wait_until_silent(self) -> None:
         """Return when the node stops answering probes as ready, however long requests take."""
         started_at = self._loop.time()

@@ -39,6 +39,9 @@ class RequestOutcome:
     async def authorize_write(self, write: Write) -> None:
         """Must precede `write`, which a revocation of the caller's token then does first."""
 
+    def close_intents(self) -> None:
+        """The request must have succeeded. Any node settles the intents of a failed one."""
+
     async def decide_checks(
         self, checks: Callable[[], Awaitable[ResultT]], result_type: type[ResultT], index: int = 0
     ) -> ResultT:
@@ -140,7 +143,6 @@ class RecordedOutcome(RequestOutcome):
             raise UnavailableError(f"the request may have taken effect in part: {error}") from None
 
     def close_intents(self) -> None:
-        """The request must have succeeded. Any node settles the intents of a failed one."""
         publish_missing_records(self._ledger, self._closures)
 
     async def decide_checks(

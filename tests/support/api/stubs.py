@@ -188,6 +188,7 @@ class StubNode:
                 gateway=self,
                 deliveries=self,
                 leases=self,
+                revocations=self,
                 schedules=SimpleNamespace(
                     report_lost_role=lambda user, _: self.former_analysts.append(user),
                     stop_user_schedules=lambda *_: asyncio.sleep(0),

@@ -6,14 +6,17 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
+from functools import partial
 
 import msgspec
 import pyarrow as pa
 import pytest
 
 import consentry
-from consentry.model.errors import OverloadedError
+from consentry.client.endpoint import Endpoint
+from consentry.model.errors import OverloadedError, RevocationPendingError
 from consentry.node.certificates import create_authority
+from consentry.wire.views import RevocationStatus
 from tests.support.api.stubs import CONTRACT, wait_until
 
 
@@ -65,6 +68,30 @@ def test_request_is_hedged_only_once_while_all_nodes_are_impaired(member, client
     member.before_submit = delay
     client.submit(CONTRACT)
     assert [node.submit_count for node in member.nodes] == [1, 1, 0]
+
+
+@pytest.mark.parametrize(("is_impaired", "expected_node_count"), [(False, 1), (True, 3)])
+def test_unrecorded_revocation_leaves_only_an_impaired_node(
+    member, monkeypatch, is_impaired, expected_node_count
+):
+    # Only the replies to the revocation can then make the client change nodes.
+    monkeypatch.setattr(Endpoint, "wait_until_silent", lambda _: asyncio.Event().wait())
+    monkeypatch.setattr("consentry.client.endpoint.SILENCE_SECONDS_MAX", 30.0)
+    called_nodes = []
+
+    async def revoke_scope(node, user, scope, *arguments, **options):
+        called_nodes.append(node)
+        if len(called_nodes) < 3:
+            raise RevocationPendingError(False, ("bank_01",))
+        return RevocationStatus(
+            scope=scope, generation=0, state="acknowledged", user="", reason="", recorded_at=0
+        )
+
+    for node in member.nodes:
+        node.is_impaired, node.revoke = is_impaired, partial(revoke_scope, node)
+    with consentry.connect(member.get_profile("officer")) as client:
+        assert client.revoke(purpose="audit").state == "acknowledged"
+    assert len(set(called_nodes)) == expected_node_count
 
 
 def test_client_leaves_each_of_several_nodes_that_are_impaired_in_turn(member, client):

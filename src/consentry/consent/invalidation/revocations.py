@@ -39,6 +39,10 @@ from consentry.wire.views import RevocationPreview, RevocationStatus
 
 _SCOPE_TOPIC = "scope"
 _RESUME_DELAY_SECONDS = 1.0
+# On busy nodes, the delay grows by the duration of this many ledger rounds, up to the maximum.
+_RESUME_DELAY_ROUND_COUNT = 16
+_RESUME_EXTRA_SECONDS_MAX = 4.0
+_RESULT_RETENTION_SECONDS = 60.0  # For a client whose request ends between two of its calls
 
 
 @dataclass(slots=True)
@@ -85,8 +89,8 @@ class Revocations:
     ) -> RevocationStatus:
         """Return once acknowledged. On a timeout the revocation continues in the background.
 
-        A call joins the running request with its `idempotency_key`. A scope that matches nothing
-        raises `NotFoundError`, unless `is_in_advance` is set.
+        A call joins the request with its `idempotency_key`, until one call has returned the result.
+        A scope that matches nothing raises `NotFoundError`, unless `is_in_advance` is set.
         """
         user.require_role("officer")
         scope = _normalize_scope(scope)
@@ -95,9 +99,10 @@ class Revocations:
         if (request := self._requests.get(key)) is None:
             request = self._start_request(user, scope, reason, is_in_advance, outcome)
             self._requests[key] = request
-            request.task.add_done_callback(lambda _: self._requests.pop(key))
+            request.task.add_done_callback(lambda _: self._schedule_removal(key, request))
         await asyncio.wait([request.task], timeout=timeout_seconds)
         if request.task.done():
+            self._remove_request(key, request)
             return request.task.result()
         member = self._resources.member
         waiting_for, reasons = self._invalidator.describe_wait(request.invalidation)
@@ -107,6 +112,18 @@ class Revocations:
             reason = f"{member} has not stored {record_name} on a majority of its nodes"
             raise RevocationPendingError(is_recorded, (member,), (reason,))
         raise RevocationPendingError(True, waiting_for, reasons)
+
+    def _schedule_removal(self, key: object, request: _Request) -> None:
+        if request.task.cancelled() or request.task.exception() is not None:
+            self._remove_request(key, request)
+        else:
+            request.invalidation = None  # Frees its permits
+            loop = asyncio.get_running_loop()
+            loop.call_later(_RESULT_RETENTION_SECONDS, self._remove_request, key, request)
+
+    def _remove_request(self, key: object, request: _Request) -> None:
+        if self._requests.get(key) is request:
+            del self._requests[key]
 
     def _start_request(
         self, user: User, scope: Scope, reason: str, is_in_advance: bool, outcome: RequestOutcome
@@ -131,22 +148,36 @@ class Revocations:
                         resources.ledger, create_revocation
                     )
             record = request.record
-            request.invalidation = invalidation = self._resume(record)
+            is_acknowledged = await self._is_acknowledged(record)  # By another copy of the request
+            request.invalidation = invalidation = None if is_acknowledged else self._resume(record)
             value = decode(record.value, ScopeRecord)
             first = ScopeGeneration(scope, value.target.generation - value.repetition_count)
             report = CoverageReport(resources, self._coverage, first)
-            await asyncio.shield(invalidation.task)
+            if invalidation is not None:
+                await asyncio.shield(invalidation.task)
             status = await self._describe(record)
+            outcome.close_intents()  # The call that returns `status` may have another `outcome`.
             if (covered := await report.wait_for_result()) is None:
                 return status
-            return replace(
-                status, covered=replace(covered, open_permit_count=invalidation.permit_count)
-            )
+            permit_count = invalidation.permit_count if invalidation else 0
+            return replace(status, covered=replace(covered, open_permit_count=permit_count))
 
         request.task = resources.tasks.start(
             retry_while_unavailable(resources.environment.random, record_and_wait)
         )
         return request
+
+    async def _is_acknowledged(self, record: Record) -> bool:
+        """Return whether a majority has an acknowledgment of `record` that no restore has voided.
+
+        Returns False without a ledger round if the local replica has none.
+        """
+        ledger, key = self._resources.ledger, CLOSED_PREFIX + record.key
+        if ledger.get_local(key) is None:
+            return False
+        with ledger.expedite_operations():
+            await ledger.read([key])  # This writes back a record that only a minority has.
+            return not await self._older_attempts.list_unconfirmed_since(record.key)
 
     async def reinstate(
         self,
@@ -273,9 +304,16 @@ class Revocations:
 
     def _schedule_resumption(self, record: Record) -> None:
         async def resume_if_open() -> None:
-            index = self._resources.environment.node.index
-            await asyncio.sleep(_RESUME_DELAY_SECONDS * (1 + index))
-            if self._resources.ledger.get_local(CLOSED_PREFIX + record.key) is None:
+            resources, key = self._resources, CLOSED_PREFIX + record.key
+            turn, get_time = 1 + resources.environment.node.index, asyncio.get_running_loop().time
+            await asyncio.sleep(_RESUME_DELAY_SECONDS * turn)
+            started_at = get_time()
+            if await resources.find_record(key) is not None:
+                return
+            # If ledger rounds are slow, the coordinator is too, and a second one would add load.
+            extra_seconds = _RESUME_DELAY_ROUND_COUNT * (get_time() - started_at)
+            await asyncio.sleep(min(extra_seconds, _RESUME_EXTRA_SECONDS_MAX) * turn)
+            if await resources.find_record(key) is None:
                 task = self._resume(record).task
                 await asyncio.wait([task])
                 if task.exception() is not None:
