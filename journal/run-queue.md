@@ -48,3 +48,35 @@ and 10.0 against 9.2 analyses per CPU-second (91%), at 1.6 times the goodput.
 | Later, at a load average of 75 | 0.7 s | 0.6 s | 0.4 s | 0.4 s | 47 s |
 
 The inbox took 12 s with the queue alone. It described, one at a time, each contract that had been decided since its listing, and now skips those.
+
+## Bursts
+
+On 40 hosts, one node submitted 73 of a wave's 300 analyses. Its first slow approvals lowered the limit to 8, each run held its slot for 5 s while it waited for
+owners, and small analyses waited up to 29 s. The effect of the changes below on such a wave was not measured by itself.
+
+`bench.admission overload --seconds 40`, on four cores of a shared machine, one run each and not alternated:
+
+| A new run frees its slot | Goodput | A light colleague's p50 |
+|---|--:|--:|
+| After 5 s or at its end (0.6.0) | 87% | 1.1 s |
+| As soon as it has its permits | 67% | 2.4 s |
+| 1 s later, and the limit falls by at most 0.5 per approval | 80% | 3.4 s |
+| After twice the time that its permits took, with that slow decrease, and beside other tests | 64% | 3.5 s |
+
+Wrong guess: that permits end a run's load on the control plane. A tiny run's releases and result cost more than its approvals. So the slot lasts for three times
+the delay of the permits, and at most 5 s. That alone does not help a wave whose permits take 2 s, so the slow approvals of the first 96 runs after an idle period
+do not lower the limit. This replaced the slow decrease, which also weakened the control of a lasting overload.
+
+That tolerance made an overload metastable. The next table has the same flood at 40 a second, old and new at the same time on two cores each. "Disturbed" adds three
+busy processes for the first 15 of 50 s. "Old" is the same commit with both rules switched off.
+
+| Analyses a second | Old | New |
+|---|---|---|
+| Tolerance for any 96 runs | 15.7, 13.3, 14.0 | 16.1, 14.3, 13.8 |
+| The same, disturbed | 11.3 | 5.7, and a light user's p50 of 14 s instead of 2.5 |
+| Disturbed, with longer slots under congestion, and no credit for approvals before the escrow's queue | | 3.8; with a tolerance of 64 runs, 10.5, 4.6, 9.6; without the longer slots, 5.7, 9.2 |
+| **Disturbed, with the tolerance ending at the ninth run of one escrow** | 8.2, 12.5, 11.0 | 8.5, 12.8, 9.6 |
+| Its light users' p50, in seconds | 2.9, 2.2, 2.5 | 3.0, 2.7, 3.4 |
+
+Once approvals take over 5 s, slots expire faster than runs finish, and clients move to nodes whose limits are still high. The unmodified benchmark on two cores gave 6.3, 14.9 and 10.6 with the
+first rule, against 10.6, 15.1 and 14.8 for 0.6.0. A flood that spreads over many escrows and meets at one owner still gets the whole tolerance. That case was not measured.
