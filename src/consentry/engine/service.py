@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any, TypeVar, cast
 
+from consentry.consent.resources.data import TableResources
 from consentry.contracts.draft_checks import ConstantCheck
 from consentry.contracts.shapes import ShapePlan, ShapeRequest
 from consentry.engine.memo import Memo
@@ -28,6 +29,7 @@ from consentry.ir.stages import FragmentKeys, StageRequest
 from consentry.model.encoding import encode
 from consentry.model.errors import InvalidRequestError, UnavailableError
 from consentry.model.identity import NodeId
+from consentry.owner.replica_scans import ReplicaScans
 from consentry.owner.scan.outgoing import StreamServer
 from consentry.owner.scan.scanners import Scanners
 from consentry.runtime.environment import Environment
@@ -100,6 +102,12 @@ class WorkerEngine:
 
     def get_scan_cache_hit_count(self) -> int:
         return self._scanners.cache.hit_count
+
+    def get_offloaded_task_count(self) -> int:
+        return self._scanners.offloader.offloaded_count
+
+    def create_replica_scans(self, resources: TableResources) -> ReplicaScans:
+        return ReplicaScans(resources, self._scanners, self._client, self._config.blob_directory)
 
     def get_planner_call_counts(self) -> dict[str, int]:
         return self._planners.total_counts

@@ -67,6 +67,11 @@ class _WorkCollector(Collector):
             "Scan outputs that were read from the cache.",
             self._context.engine.get_scan_cache_hit_count(),
         )
+        yield CounterMetricFamily(
+            "consentry_offloaded_scan_tasks",
+            "Scan tasks that another node of the member ran for this one.",
+            self._context.engine.get_offloaded_task_count(),
+        )
         yield from (lengths, waits, outcomes, phases, calls, final_jobs)
 
 

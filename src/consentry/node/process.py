@@ -176,7 +176,8 @@ async def _start_node(
     move_unknown_blobs(config.directory, context.ledger)
     purger = AbandonedPartPurger(config.directory, context.ledger)
     archiver = context.ledger.archiver
-    for component in (context.blobs, context.tables, context.services, archiver, purger):
+    scans = context.engine.create_replica_scans(context.services.resources)
+    for component in (context.blobs, context.tables, context.services, scans, archiver, purger):
         component.start()
         components.push_async_callback(component.stop)
     trim_heap_periodically()

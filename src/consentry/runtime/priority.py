@@ -161,6 +161,10 @@ class PrioritySemaphore:
     def waiter_count(self) -> int:
         return len(self._queue.by_size)
 
+    def has_waiter(self, priority: Priority) -> bool:
+        waiters = priority.waiters.items()
+        return any(queue is self._queue and not item.admitted.done() for item, queue in waiters)
+
     @asynccontextmanager
     async def hold(
         self, priority: Priority, weight: int = 1, *, cost: float = 1

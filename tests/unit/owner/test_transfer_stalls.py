@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 from consentry.owner.scan import transfer
+from consentry.owner.scan.offloading import Offloader
 from consentry.owner.scan.tasks import ScanTask
 from consentry.runtime.priority import Priority
 from consentry.workers.interface import BucketHash
@@ -38,6 +39,7 @@ def send_rows(monkeypatch):
             pool=SimpleNamespace(slots=SimpleNamespace(capacity=3)),
             refuse_failed_scan=nullcontext,
             read_segments=read_segments,
+            offloader=Offloader(2),
             bulk_progress_time=bulk_progress_time,
         )
         writer = SimpleNamespace(priority=Priority(SCAN.requester), write_file=write_file)

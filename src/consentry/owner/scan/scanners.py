@@ -17,6 +17,7 @@ from consentry.model.errors import (
 )
 from consentry.model.thresholds import get_thresholds
 from consentry.owner.scan.cache import ScanCache, compute_task_key
+from consentry.owner.scan.offloading import Offloader, TaskOffer
 from consentry.owner.scan.tasks import (
     OUTPUT_COST_FACTOR,
     ScanTask,
@@ -72,6 +73,7 @@ class Scanners:
             start_cpu_seconds=_CACHING_START_CPU_SECONDS,
         )
         self.cache = ScanCache(config)
+        self.offloader = Offloader(count)
         # The kernel prefers small scans to these, including those of other nodes on the host.
         self._bulk_pool = create_pool(
             self._create_bulk_worker, count, start_cpu_seconds=_START_CPU_SECONDS
@@ -140,9 +142,10 @@ class Scanners:
         *,
         is_bulk: bool,
         is_compressed: bool,
+        is_local: bool = False,
     ) -> None:
         """Pass the output of `task` to `consume`. Only a very large one keeps its worker waiting,
-        which the second argument of `consume` states.
+        which the second argument of `consume` states. Unless `is_local`, a replica may compute it.
 
         Raises `LimitError`, `ScannerFailedError`, or an error of the scan. Cancellation kills the
         worker.
@@ -150,18 +153,21 @@ class Scanners:
         key = compute_task_key(task, is_compressed)
         pool = self._get_pool(task.has_small_table, is_bulk)
         while (data := await self.cache.open_output(key)) is None:
-            async with self._acquire_worker(pool, priority, task.cost) as worker:
-                if not self.cache.is_available(key, is_bulk):
-                    output = await self._start_task(worker, task, key, is_bulk, is_compressed)
-                    while not output.is_last:
-                        await consume(output.data, True)
-                        output = await worker.call(
-                            "owner.scan.scanner:continue_scan", (), ScanOutput
-                        )
-                    data = output.data
-                    if is_bulk:
-                        self.bulk_progress_time = time.monotonic()
-                    break
+            with self.offloader.offer_task(
+                task, priority, pool.slots, is_bulk=is_bulk, is_local=is_local
+            ) as offer:
+                with offer.exit_on_assignment():
+                    async with self._acquire_worker(pool, priority, task.cost) as worker:
+                        offer.withdraw()
+                        if not self.cache.is_available(key, is_bulk):
+                            output = await self._start_task(
+                                worker, task, key, is_bulk, is_compressed
+                            )
+                            data = await self._finish_task(worker, output, consume, is_bulk)
+                if offer.replica is not None and not self.cache.is_available(key, is_bulk):
+                    data, is_local = await self._offload_task(offer, key, is_compressed), True
+            if data is not None:
+                break
             await self.cache.wait_for_scan(key, is_bulk)
         await consume(data, False)
 
@@ -193,6 +199,31 @@ class Scanners:
             if (output := await scanning).is_last:
                 self.cache.add_output(key, task, output.data)
         return output
+
+    async def _finish_task(
+        self,
+        worker: Worker,
+        output: ScanOutput,
+        consume: Callable[[SegmentFile, bool], Awaitable[None]],
+        is_bulk: bool,
+    ) -> SegmentFile:
+        """Return the last output, and pass the others to `consume`."""
+        while not output.is_last:
+            await consume(output.data, True)
+            output = await worker.call("owner.scan.scanner:continue_scan", (), ScanOutput)
+        if is_bulk:
+            self.bulk_progress_time = time.monotonic()
+        return output.data
+
+    async def _offload_task(
+        self, offer: TaskOffer, key: str | None, is_compressed: bool
+    ) -> SegmentFile | None:
+        if key is None:
+            return await self.offloader.pull_output(offer, is_compressed)
+        with self.cache.register_scan(key, offer.is_bulk):
+            if (data := await self.offloader.pull_output(offer, is_compressed)) is not None:
+                self.cache.add_output(key, offer.task, data)
+        return data
 
     def _get_pool(self, is_small_table: bool, is_bulk: bool = False) -> ExclusivePool:
         if is_bulk:

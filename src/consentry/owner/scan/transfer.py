@@ -23,7 +23,7 @@ from consentry.workers.handle import WORKER_FAILURE_COUNT_MAX, WorkerHungError
 from consentry.workers.interface import Scan
 from consentry.workers.messages import MemoryLimitError, OutgoingSegment, SegmentFile
 
-_BULK_BYTES_MIN = 192 << 20  # Of all of the owner's part ranges
+BULK_BYTES_MIN = 192 << 20  # Of all of the owner's part ranges
 _BULK_BUCKET_COUNT_MIN = 41  # Then all of the run's inputs have several gigabytes
 _UNQUEUED_BYTES_MAX = 256 << 10  # Less than a round trip of the link's time
 # In the sender, a batch overtakes this many earlier ones of a stream of twice its size.
@@ -53,6 +53,7 @@ class _RunningTask:
     task: ScanTask
     is_first: asyncio.Event = field(default_factory=asyncio.Event)  # Its output is next in order
     output_bytes: int = 0
+    has_output: bool = False
     has_written: bool = False
     is_holding_scanner: bool = False  # Until its output has been written
 
@@ -71,9 +72,8 @@ class Transfer:
         self._has_large_run = bool(
             bucket_hash and bucket_hash.bucket_count >= _BULK_BUCKET_COUNT_MIN
         )
-        self._is_sequential = (
-            sum(task.cost for task in self._pending) < get_thresholds().parallel_scan_cost_min
-        )
+        self._pending_cost = sum(task.cost for task in self._pending)
+        self._is_sequential = self._pending_cost < get_thresholds().parallel_scan_cost_min
         self._failure_count = 0
         self._has_hung = False
         self._is_starved = False
@@ -81,10 +81,18 @@ class Transfer:
 
     @property
     def _is_bulk(self) -> bool:
-        return self._has_large_run or self._ranks.output_bytes >= _BULK_BYTES_MIN
+        return self._has_large_run or self._ranks.output_bytes >= BULK_BYTES_MIN
 
     async def send_rows(self) -> None:
         """Raises the errors of `OutgoingStream.send`. Cancellation kills the running scans."""
+        with self._scanners.offloader.track_cost(self._get_remaining_cost):
+            await self._run_tasks()
+
+    def _get_remaining_cost(self) -> tuple[float, bool]:
+        scanning = (item.task.cost for item, _ in self._running if not item.has_output)
+        return self._pending_cost + sum(scanning), self._is_bulk
+
+    async def _run_tasks(self) -> None:
         try:
             while self._pending or self._running:
                 self._start_tasks()
@@ -111,8 +119,12 @@ class Transfer:
     def _start_tasks(self) -> None:
         """The tasks ahead of the one that is being sent bound the spooled bytes."""
         count = self._scanners.pool.slots.capacity
+        is_scan_bound = not (self._running and self._running[0][0].has_output)
+        if self._pending and is_scan_bound and not self._is_sequential:
+            count += self._scanners.offloader.count_extra_tasks(self._is_bulk)
         while self._pending and len(self._running) < (1 if self._is_sequential else count):
             running = _RunningTask(self._pending.popleft())
+            self._pending_cost -= running.task.cost
             self._running.append((running, asyncio.create_task(self._run_task(running))))
 
     def _resolve_stall(self, first: _RunningTask) -> None:
@@ -133,6 +145,7 @@ class Transfer:
             if not future.cancel() and not future.cancelled():
                 future.exception()  # Only the first task's error is reported
             self._pending.appendleft(running.task)
+            self._pending_cost += running.task.cost
 
     def _repeat_first_task(
         self, error: MemoryLimitError | PreemptedError | ScannerFailedError | WorkerHungError
@@ -167,7 +180,7 @@ class Transfer:
         task = running.task
 
         async def write_output(data: SegmentFile, is_holding_scanner: bool) -> None:
-            running.is_holding_scanner = is_holding_scanner
+            running.has_output, running.is_holding_scanner = True, is_holding_scanner
             if number := task.part_number:
                 data = replace(
                     data, segments=[replace(s, part_number=number) for s in data.segments]
