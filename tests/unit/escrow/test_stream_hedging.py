@@ -1,7 +1,6 @@
 """When a stream also starts on the next replica."""
 
 import asyncio
-from functools import partial
 from random import Random
 from types import SimpleNamespace
 
@@ -15,30 +14,6 @@ from consentry.runtime.stalls import PathHealth, StallDetector
 from tests.support.simulator.runner import run_simulation
 
 NODES = [NodeId("bank", index) for index in range(5)]
-
-
-@pytest.mark.parametrize(
-    ("slow_indexes", "expected_repeats"), [((), []), ((1,), [(1, 2)]), ((0, 3), [(0, 1), (3, 4)])]
-)
-def test_only_lagging_part_ranges_start_on_the_next_replica(
-    monkeypatch, slow_indexes, expected_repeats
-):
-    monkeypatch.setattr(stream_hedging, "_LAG_SECONDS", 0.05)
-    resources, requests = create_resources(), []
-
-    async def pull_from_node(part_range_index, node, stalled):
-        requests.append((part_range_index, node.index))
-        if node.index in slow_indexes:
-            await asyncio.Future()
-
-    def pull_part_range(index, lagging):
-        pull = partial(pull_from_node, index)
-        return stream_hedging.pull_from_replicas(resources, NODES, pull, index, lagging=lagging)
-
-    asyncio.run(
-        stream_hedging.pull_part_ranges([partial(pull_part_range, index) for index in range(5)])
-    )
-    assert sorted(item for item in requests if item[0] != item[1]) == expected_repeats
 
 
 def create_resources(is_silent=False):
@@ -57,36 +32,18 @@ def create_resources(is_silent=False):
     return SimpleNamespace(transport=transport, engine=engine, environment=environment)
 
 
-@pytest.mark.parametrize(
-    ("queue_seconds", "failing_index", "expected_senders"),
-    [
-        ((0, 0), None, [0]),
-        ((5, 0), None, [1]),
-        ((5, 9), None, [0]),
-        ((5, 0, 99), 1, [1, 0]),
-    ],
-)
-def test_only_one_replica_sends_a_lagging_part_range(
-    queue_seconds, failing_index, expected_senders
-):
-    senders = []
+@pytest.mark.parametrize(("failing_index", "expected_indexes"), [(None, [0]), (0, [0, 1])])
+def test_queued_stream_moves_only_if_its_replica_fails(failing_index, expected_indexes):
+    requested_indexes = []
 
     async def pull_from_node(node, status):
-        await asyncio.sleep(queue_seconds[node.index])
-        senders.append(node.index)
-        status.staged_bytes = 1
-        await asyncio.sleep(30)  # The link is full.
+        requested_indexes.append(node.index)
+        await asyncio.sleep(60)  # It waits for a scanner, and sends heartbeats.
         if node.index == failing_index:
             raise UnavailableError("the node has crashed")
 
-    async def pull_part_range():
-        lagging = asyncio.Event()
-        asyncio.get_running_loop().call_later(1, lagging.set)
-        resources = create_resources()
-        await stream_hedging.pull_from_replicas(resources, NODES, pull_from_node, lagging=lagging)
-
-    run_simulation(pull_part_range())
-    assert senders == expected_senders
+    run_simulation(stream_hedging.pull_from_replicas(create_resources(), NODES, pull_from_node))
+    assert requested_indexes == expected_indexes
 
 
 @pytest.mark.parametrize(("is_receiving", "expected_index"), [(True, 0), (False, 1)])

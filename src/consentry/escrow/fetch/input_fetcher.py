@@ -17,7 +17,7 @@ from consentry.escrow.fetch.part_ranges import (
     get_stream_count_max,
 )
 from consentry.escrow.fetch.requests import Requests
-from consentry.escrow.fetch.stream_hedging import pull_from_replicas, pull_part_ranges
+from consentry.escrow.fetch.stream_hedging import pull_from_replicas
 from consentry.ir.plan import Fragment
 from consentry.model.encoding import encode
 from consentry.model.errors import DiskWriteError, SpoolWriteError, UnavailableError
@@ -39,7 +39,6 @@ async def pull_from_owner(
     offset: int = 0,
     *,
     is_spooled: bool = False,
-    lagging: asyncio.Event | None = None,
 ) -> StagedStream:
     """Like `pull_from_replicas`, with the errors on which a run's driver acts."""
     spool_errors: dict[NodeId, SpoolWriteError] = {}
@@ -57,7 +56,7 @@ async def pull_from_owner(
 
     try:
         stream = await pull_from_replicas(
-            resources, nodes, pull_from_node, offset, is_spooled=is_spooled, lagging=lagging
+            resources, nodes, pull_from_node, offset, is_spooled=is_spooled
         )
     except UnavailableError as error:
         is_majority_full = len(spool_errors) > len(nodes) // 2
@@ -203,14 +202,10 @@ class InputFetcher:
         is_large = answer.byte_count >= _LARGE_STREAM_BYTES_MIN * len(streams)
         # Runs with few part ranges must not all meet on the same replicas.
         offset = self._resources.environment.random.randrange(self._count_nodes(answer.owner))
-        pulls = [
-            partial(self._pull_stream, answer.owner, inputs, None, offset + index, is_large)
+        await gather_or_cancel(
+            self._pull_stream(answer.owner, inputs, None, offset + index, is_large)
             for index, inputs in enumerate(streams)
-        ]
-        if answer.byte_count > self._large_bytes:  # Too long to start again
-            await gather_or_cancel(pull() for pull in pulls)
-        else:
-            await pull_part_ranges(pulls)
+        )
 
     async def _pull_stream(
         self,
@@ -219,7 +214,6 @@ class InputFetcher:
         unannounced_bytes_max: int | None,
         node_offset: int = 0,
         is_large: bool = False,
-        lagging: asyncio.Event | None = None,
     ) -> Sequence[InputEstimate]:
         """Stage `inputs` from any replica, or return the estimates that it sends instead."""
         execution, transport = self.execution, self._resources.transport
@@ -245,11 +239,7 @@ class InputFetcher:
             owner,
             request,
             lambda request: pull_from_owner(
-                self._resources,
-                nodes,
-                partial(pull_from_node, request),
-                node_offset,
-                lagging=lagging,
+                self._resources, nodes, partial(pull_from_node, request), node_offset
             ),
         )
         for item, part in zip(inputs, stream.parts, strict=False):

@@ -22,7 +22,6 @@ _TOTAL_STALL_SECONDS_MAX = 5.0
 # If most replicas stall this early, the fault is probably on this node's own data path.
 _EARLY_STALL_SECONDS = 3.5
 _SPOOL_SILENCE_SECONDS = 1.5
-_LAG_SECONDS, _LAG_SHARE = 1.0, 0.1
 _OVERLOAD_RETRY_COUNT_MAX = 400  # About five minutes. The attempt then returns its permits.
 
 _logger = logging.getLogger(__name__)
@@ -32,24 +31,6 @@ class StreamStalledError(UnavailableError):
     """Neither rows nor heartbeats arrive."""
 
 
-async def pull_part_ranges(pulls: Sequence[Callable[[asyncio.Event], Awaitable[object]]]) -> None:
-    """Run `pulls` at once, and set their event when some lag behind the majority.
-
-    Part ranges have equal work, so a late one waits at a replica that is slower or busier.
-    """
-    loop, lagging, done_count = asyncio.get_running_loop(), asyncio.Event(), 0
-    started_at = loop.time()
-
-    async def run_pull(pull: Callable[[asyncio.Event], Awaitable[object]]) -> None:
-        nonlocal done_count
-        await pull(lagging)
-        done_count += 1
-        if done_count == len(pulls) // 2 + 1 < len(pulls):
-            loop.call_later(_LAG_SECONDS + _LAG_SHARE * (loop.time() - started_at), lagging.set)
-
-    await gather_or_cancel(map(run_pull, pulls))
-
-
 async def pull_from_replicas(
     resources: EngineResources,
     nodes: Sequence[NodeId],
@@ -57,7 +38,6 @@ async def pull_from_replicas(
     offset: int = 0,
     *,
     is_spooled: bool = False,
-    lagging: asyncio.Event | None = None,
     stall_timeout_seconds: float = _TOTAL_STALL_SECONDS_MAX,
 ) -> ResultT:
     """Call `pull` with the healthy one of `nodes` at `offset`, and with the next on each stall.
@@ -68,8 +48,7 @@ async def pull_from_replicas(
 
     With `is_spooled`, the first of `nodes` has the rows ready, and any other would have to scan a
     whole part range. It is then always asked first, and a late ping does not count against it.
-    If the first node has sent no row when `lagging` is set, the second starts too, within the hedge
-    budget. Of several running pulls, `StreamRace` keeps the one that is ahead.
+    Of several running pulls, `StreamRace` keeps the one that is ahead.
     """
     transport, member = resources.transport, nodes[0].member
     stalls = {node: StreamStatus() for node in nodes}
@@ -95,16 +74,10 @@ async def pull_from_replicas(
     def describe_delay(node: NodeId) -> str:
         if stalls[node].is_set():
             return "stalls"
-        if not transport.is_suspected(node):
-            return "lags"
         return "is silent" if transport.is_silent(node) else "is impaired"
 
     async def wait_until_stalled(node: NodeId) -> None:
-        events = [stalls[node], lagging] if lagging and node == ranked[0] else [stalls[node]]
-        await wait_for_first([event.wait() for event in events])
-        status = stalls[node]
-        if not status.is_set() and (status.staged_bytes or not transport.hedge_budget.take_token()):
-            await status.wait()
+        await stalls[node].wait()
         has_stalled.set()
         stalled_count = sum(stalls[item].is_set() for item in running_nodes)
         if 2 * stalled_count > len(nodes) and loop.time() < early_deadline:
