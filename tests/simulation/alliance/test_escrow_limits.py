@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from consentry.consent.messages import StopAttempts
+from consentry.escrow.messages import CancelRun
 from consentry.wire.contract import ReuseDraft
 from tests.simulation.alliance.test_deletion import list_step_ids
 from tests.support.simulator.alliance.clients import ClientConnection
@@ -33,7 +34,7 @@ async def save_step_at_paused_node(workload):
 async def check_step_of_hedged_run(seed, has_stages):
     async with start_workload(seed, [ESCROW], has_stages) as workload:
         if seed % 2:  # The paused node then finishes its attempt.
-            delay_requests(workload, StopAttempts)
+            delay_requests(workload, StopAttempts, CancelRun)
         await save_step_at_paused_node(workload)
         delay_requests(workload)
         assert len(await list_step_ids(workload.world)) == 1
