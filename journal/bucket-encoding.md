@@ -86,3 +86,64 @@ survives, now up to 768 MiB: the first task of a new one took 1.44 to 1.62 s, an
 | Skip an owner's `DISTINCT` that removes little | For `distinct_payers` it removes 5% of the rows, and takes 71 of 184 ns. But it would release more, and a sample of 16,384 rows cannot tell it from one that removes two thirds |
 | Align tasks to fixed parts, so that time windows share the scan cache | An estimated 5% of the largest bank's scans, since replicas do not share a cache. One part per task doubles a `DISTINCT` output, from 36% of the rows to 75% |
 | Part ranges by replica speed | It removes no work, and one machine cannot show its gain |
+
+## Less memory, and little less CPU time
+
+### Problem
+
+On 40 hosts, the largest bank's scanners used about 1,200 CPU-seconds of a wave, and its target allows 600. Page faults were 7.5% of those hosts' time.
+A bulk scanner had 500 to 1,100 MB, so many passed the idle limit of 768 MiB, and the [memory budget](memory-budget.md) restarted 37 workers in one wave.
+**The target of 600 is missed.** The changes below save 20 to 48% of a scanner's memory, but only 0 to 13% of its CPU time in one process. No wave at full size has measured them.
+
+### Method
+
+A fifth of each analysis's scan tasks over the largest bank's full-size tables, in one process with a worker's allocator settings. Old and new ran at the same time on
+different cores of a busy machine, twice unless stated. Resident memory includes the libraries and the planner.
+
+### Each batch is reduced as it arrives
+
+A task held up to 128 MiB of Arrow text, then copied its columns to concatenate, pack and move them. Now each batch is ordered by bucket at once, its ids become records
+and its repeated text codes, and the batch is freed. A bucket is a slice of each chunk, and is sorted by itself. The format is unchanged.
+
+| Scan | MiB before | After | ns a row before | After, with larger tasks |
+|---|--:|--:|---|---|
+| `forwarded_payments` | 367 | 297 | 554, 558 | 492, 480 |
+| `payee_risk` | 455 | 290 | 379, 367 | 365, 364 |
+| `amount_profile` | 503 | 264 | 315, 313 | 317, 320 |
+| `risk_corridors` | 446 | 301 | 334, 335 | 337, 340 |
+| `unseen_devices`, after its grouped logins | 739 | 501 | 378, 359 | 345, 345 |
+| `active_payers`, grouped | 741 | 570 | 265, 264 | 274, 253 |
+| `device_rings`, grouped | 773 | 580 | 329, 333 | 344, 345 |
+| `merchant_outliers` | 379 | 259 | 157, 156 | 153, 149 |
+| Four large joins with UUID ids, at scale 0.15, once | 345 to 435 | 249 to 285 | 263 to 558 | 265 to 541 |
+| The same with integer ids | 301 to 422 | 228 to 261 | 165 to 332 | 150 to 314 |
+
+Bytes were equal or up to 3% fewer. Eight analyses had the same result digest. So had every type of `test_all_types()`, and six synthetic tables, one like TPC-H's `lineitem`.
+The whole of `payee_risk`, once and not at the same time, took 29.9 s to scan instead of 27.7, and 14.3 s of jobs instead of 17.0.
+
+It costs something in three cases. Text ids that are too few to pack, such as 250,000 rows in 160 buckets, are converted back: 0.21 s instead of 0.12 for UUIDs as text.
+A table with 80% of its rows in one bucket took 0.72 s instead of 0.62. And the sort column is now chosen from one bucket, which made segments of 500 rows 3% larger once.
+
+### Larger tasks
+
+With that memory, an ungrouped task takes up to 208 MiB of Arrow data instead of 128. By itself, in three runs: `forwarded_payments` 562, 534 and 533 ns a row became 499, 477 and 470,
+and `payee_risk` 362, 357 and 348 became 344, 309 and 342. Both send 1% fewer bytes, and need 20 to 40 MiB more. A call of such a task may output twice as much, since only a single call's output is cached.
+
+### What failed
+
+| Option | Measured |
+|---|---|
+| [Gather in two steps that fit the L2 cache](../bench/alternatives/two_step_gather.patch), from the buffered table | Within 6% either way. Alone, one gather of 3 million values takes 20 to 73 ns each, and one within a batch 2 |
+| Batches of 61,440 or 32,768 rows, to stay in that cache | 345 and 353 ns a row against 347 |
+| Packing ids in blocks of 8,192 | 3 to 5% slower |
+| DuckDB with small batches or a small streaming buffer | 0 to 8% of its own time |
+| Two or three threads for a grouping, which then partitions its hash table | 15 to 35% more CPU time |
+| `thp:always` for DuckDB's allocator | Its build has no support |
+
+Wrong guess: that cache misses were a fifth of the time, as the gathers alone suggested. Each step that was removed came back as the first read of cold memory in the next.
+
+### What stands in the way
+
+A large scan is now 35 to 40% DuckDB, 12 to 15% zstd, 12% packing ids, 12% moving rows and 5% verified reads. DuckDB alone takes 105 to 210 ns a row, whatever the batch size:
+20 to 70 to hash, and 40 to 80 to export. Halving the total needs parts that store ids packed and hashed, or compiled code that does all passes at once.
+Not built: computing a hash key's expression once instead of twice, and having DuckDB export codes for repeated text. Each is an estimated 5 to 10% of the scans that have one.

@@ -38,3 +38,14 @@ analyses have. A workload whose large analyses never read the same columns twice
 The key has the fragment's syntax tree without the proved comparisons, the parts with their checksums, the declared columns, the bucket hash and the
 encoding. It is made by clearing the fields that cannot matter, so a new field of a scan becomes part of the key unless somebody decides otherwise.
 A spool file lived for seconds, and a cached one can live for hours, so every use verifies a checksum. That takes about a tenth of the node process's CPU time in a wave.
+
+## Eviction
+
+At full size, the variants of a large analysis with literals and with parameters have the same keys for all their tasks, unless a parameter is part of the grouping, as in
+`active_payers`. A wave's large outputs take about 1.4 GB per node of the largest bank. But the 40 test hosts had 11 GB free for five nodes, and below 4 GiB the cache deleted everything.
+Also, each literal threshold of a medium analysis added outputs that no run reads again.
+
+The cache now evicts only the missing bytes. An output without a filter, or with a hit, counts as ten minutes younger. **No wave has measured the gain**, nor recorded the hits.
+
+Medium analyses with the same filter shared 0 to 2 of their 2 to 10 tasks, because a task starts where the window does. Fixed boundaries would also need each part to stay on one replica.
+That was not built: it is an estimated 6% of the largest bank's scans.

@@ -17,7 +17,7 @@ from consentry.workers.linux import set_trim_threshold
 from consentry.workers.messages import ScanOutput
 from consentry.workers.part_file_system import URL_PREFIX
 
-_RETAINED_HEAP_BYTES = 256 << 20  # A task that hashes rows holds about this much
+_RETAINED_HEAP_BYTES = 256 << 20  # A task that hashes rows holds up to this much
 _OUTPUT_BYTES_PER_CALL = 64 << 20
 _ARROW_BYTES_PER_CALL = 256 << 20  # Some rows take almost no bytes once encoded
 
