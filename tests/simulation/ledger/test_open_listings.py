@@ -10,6 +10,7 @@ from consentry.ledger.messages import ListOpen
 from tests.simulation.ledger.test_histories import append
 from tests.simulation.ledger.test_lagging_replicas import append_without_last_node
 from tests.support.simulator.ledger.scenarios import Scenario
+from tests.support.simulator.mutation import Edit, apply_mutation
 from tests.support.simulator.runner import run_simulation
 
 PREFIX = f"review/{'a' * 64}/"
@@ -62,3 +63,21 @@ def test_paged_listing_lets_other_tasks_run_and_ends_although_records_arrive():
         assert [record for page in pages for record in page] == records
 
     run_simulation(run_scenario())
+
+
+def test_revocation_lists_a_record_that_was_appended_after_its_group_was_cached():
+    async def is_record_listed():
+        machines = (await Scenario.start(0, 3)).machines
+        records = [Record(f"permit/{index}", b"", 0.0, "permit") for index in range(100)]
+        await append(machines[0], records[1:])
+        await asyncio.sleep(5)
+        for machine in machines:
+            assert len(machine.ledger.list_open_local("permit")) == 99
+        await append(machines[0], records[:1])
+        revocation = machines[2].ledger.revoke(Record("revocation", b"", 0.0), "permit")
+        return records[0] in await machines[2].process.create_task(revocation)
+
+    assert run_simulation(is_record_listed())
+    method = "ledger.storage.index:RecordIndex.open_entry"
+    with apply_mutation([Edit(method, "self._open_cache.add_entry(entry)", "")]):
+        assert not run_simulation(is_record_listed())

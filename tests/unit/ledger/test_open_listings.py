@@ -7,6 +7,8 @@ import pytest
 
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.ledger.messages import ListTopic
+from consentry.ledger.storage import open_cache
+from consentry.ledger.storage.checksums import compute_checksum
 from tests.unit.ledger.test_database import run_with_store
 
 
@@ -110,3 +112,55 @@ def test_cost_of_a_lookup_does_not_grow_with_the_ledger(tmp_path, name):
         return run_with_store(tmp_path / f"{count}.db", run_lookup)
 
     assert count_instructions(500) <= 1.2 * count_instructions(50)
+
+
+@pytest.mark.parametrize("count", [20, 200])
+def test_repeated_listing_of_a_large_group_reads_no_row(tmp_path, count):
+    records = create_records(count)
+
+    async def write_records(store):
+        store.store_records(records)
+
+    async def list_twice(store):
+        def list_records():
+            return list(map(store.index.load_record, store.index.find_open_entries("review")))
+
+        first = list_records()
+        close_records(store, first[:1])
+        with mock.patch.object(store.commits, "_connection", None):
+            assert list_records() == first[1:]
+        assert len(first) == 3 * count
+
+    run_with_store(tmp_path / "ledger.db", write_records)
+    run_with_store(tmp_path / "ledger.db", list_twice)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_cached_listings_follow_openings_replacements_and_closures(tmp_path, monkeypatch, seed):
+    monkeypatch.setattr(open_cache, "GROUP_SIZE_MIN", 6)
+    monkeypatch.setattr(open_cache, "GROUP_SIZE_MAX", 12)
+    generator = random.Random(seed)
+
+    async def compare_listings(store):
+        index, cache, cached_count = store.index, store.index._open_cache, 0
+        for step in range(600):
+            key = f"permit/{step // 8 + generator.randrange(40)}"
+            record = Record(key, generator.randbytes(2), generator.random(), generator.choice("ab"))
+            if generator.random() < 0.1:
+                close_records(store, [record])
+            else:
+                store.store_records([record])
+            close_records(store, [Record(f"permit/{step // 8 - 1}", b"", 0.0)])
+            if step % 20 == 0:
+                await store.commits.resolve_when_synced()
+                store.commits._checkpoint_synced_log()
+                await store.commits._wait_for_checkpoint()
+            entries = index.find_open_entries("a", "b")
+            assert entries == index._read_open_entries(["a", "b"], "")
+            for entry in entries:
+                assert compute_checksum(index.load_record(entry)) == entry.checksum
+            assert cache.records.keys() <= {entry.sequence for entry in entries}
+            cached_count += bool(cache.records)
+        assert cached_count > 100
+
+    run_with_store(tmp_path / "ledger.db", compare_listings)

@@ -32,6 +32,7 @@ from consentry.ledger.storage.locators import (
     decode_locator,
     has_complete_digest,
 )
+from consentry.ledger.storage.open_cache import OpenCache
 from consentry.ledger.storage.schema import (
     KIND_EXPRESSION,
     OPEN_RECORDS_INDEX,
@@ -122,6 +123,7 @@ class RecordIndex:
         self.cached_entries: dict[str, Entry | None] = {}
         self._last_entries: dict[str, Entry | None] = {}
         self._cached_records: dict[int, Record] = {}  # By sequence, of rows in SQLite
+        self._open_cache = OpenCache()
         self._key_filter = KeyFilter(commits)
         sequences = [row[0] for row in self._pending_rows.values()]
         sequences.append(self._read("SELECT max(sequence) FROM records")[0][0] or 0)
@@ -189,9 +191,10 @@ class RecordIndex:
         self.cached_entries.clear()
         self._last_entries.clear()
         self._cached_records.clear()
+        self._open_cache.clear()
 
-    def insert_record(self, record: Record, checksum: int) -> int:
-        """Insert or replace `record`, and return its sequence."""
+    def insert_record(self, record: Record, checksum: int) -> Entry:
+        """Insert or replace `record`."""
         key, commits = record.key, self._commits
         commits.last_sequence = sequence = commits.last_sequence + 1
         row = create_record_row(sequence, record, checksum)
@@ -208,7 +211,17 @@ class RecordIndex:
             was_empty = self._last_entries.pop(prefix := key[:end], entry) is None
             if was_empty and compute_locator(key).startswith(compute_locator(prefix)):
                 self._last_entries[prefix] = entry
-        return sequence
+        return entry
+
+    def open_entry(self, entry: Entry) -> None:
+        row = entry.group, entry.sequence
+        self._commits.write(Table.OPEN_RECORDS, row, row)
+        self._open_cache.add_entry(entry)
+
+    def close_entry(self, entry: Entry) -> None:
+        if entry.group:
+            self._commits.write(Table.OPEN_RECORDS, (entry.group, entry.sequence), None)
+            self._open_cache.remove_entry(entry)
 
     def cache_entries(self, keys: Sequence[str]) -> None:
         """Make `cached_entries` cover `keys`, until the next call."""
@@ -277,6 +290,25 @@ class RecordIndex:
         return entry
 
     def find_open_entries(self, *groups: str, key_prefix: str = "") -> list[Entry]:
+        """Return the open entries of `groups`, in the order of their sequences."""
+        if key_prefix:
+            return self._read_open_entries(groups, key_prefix)
+        cached_groups = self._open_cache.groups
+        entries: list[Entry] = []
+        listings: dict[str, list[Entry]] = {}  # Of the groups that are not cached
+        for group in dict.fromkeys(groups):
+            if group in cached_groups:
+                entries += cached_groups[group].values()
+            else:
+                listings[group] = []
+        for entry in self._read_open_entries([*listings], "") if listings else ():
+            listings[entry.group].append(entry)
+        for group, listing in listings.items():
+            self._open_cache.add_group(group, listing)
+            entries += listing
+        return sorted(entries, key=attrgetter("sequence"))
+
+    def _read_open_entries(self, groups: Sequence[str], key_prefix: str) -> list[Entry]:
         source, condition = (
             _OPEN_ROWS,
             f"open_records.group_name IN ({','.join('?' * len(groups))})",
@@ -394,12 +426,15 @@ class RecordIndex:
             return entry.record
         if (row := self._pending_rows.get(entry.key)) is not None:
             return _create_record(entry, row)
+        if (record := self._open_cache.records.get(entry.sequence)) is not None:
+            return record
         if (record := self._cached_records.get(entry.sequence)) is None:
             record = self._read_record(entry)
             if len(self._cached_records) == _CACHED_RECORD_COUNT_MAX:
                 self._cached_records.clear()
             if len(record.value) <= _CACHED_VALUE_BYTES_MAX:
                 self._cached_records[entry.sequence] = record
+        self._open_cache.add_record(entry, record)
         return record
 
     def _read_record(self, entry: Entry) -> Record:

@@ -99,7 +99,7 @@ class Store:
     def prune_row(self, entry: Entry) -> None:
         """Delete the row of a record that the archive holds."""
         self.commits.verify_writable()
-        self._close(entry)
+        self.index.close_entry(entry)
         # The next boot continues from the last row's sequence, which peers' cursors may refer to.
         if entry.sequence != self.commits.last_sequence:
             self._write(Table.PRUNED_RECORDS, entry.sequence, None)
@@ -108,7 +108,7 @@ class Store:
         """Close an open row whose closure this replica has received only through the archive."""
         if self.archive.find_record(CLOSED_PREFIX + entry.key):
             self.commits.verify_writable()
-            self._close(entry)
+            self.index.close_entry(entry)
 
     def drop_register_if_archived(self, key: str) -> None:
         if key in self.registers and self.archive.find_record(key):
@@ -119,14 +119,14 @@ class Store:
     def _insert(self, record: Record, checksum: int, fingerprint: int) -> None:
         key, group = record.key, record.group
         replaced = self._entries[key]
-        sequence = self.index.insert_record(record, checksum)
+        entry = self.index.insert_record(record, checksum)
         if group and self._entries[CLOSED_PREFIX + key] is None:
-            self._write(Table.OPEN_RECORDS, (group, sequence), (group, sequence))
+            self.index.open_entry(entry)
         self.fingerprints.append(fingerprint)
         if replaced is None:
             self._apply_new_key(key)
         else:
-            self._close(replaced)
+            self.index.close_entry(replaced)
         for listener in self.listeners:
             listener(record, replaced is None)
 
@@ -135,14 +135,10 @@ class Store:
             self._write(Table.REGISTERS, key, None)
         if key.startswith(CLOSED_PREFIX):
             if (closed := self._entries[key.removeprefix(CLOSED_PREFIX)]) is not None:
-                self._close(closed)
+                self.index.close_entry(closed)
         elif key.startswith(BOOT_PREFIX):
             self.boot_hash ^= compute_boot_hash(key)
             self._write_replica_row()
-
-    def _close(self, entry: Entry) -> None:
-        if entry.group:
-            self._write(Table.OPEN_RECORDS, (entry.group, entry.sequence), None)
 
     def store_register(self, key: str, register: Register) -> None:
         self.commits.verify_writable()
