@@ -34,6 +34,9 @@ class InvalidatedSet:
         }
         self.kinds = {kind for kind, _ in self._generations}
 
+    def list_names(self) -> list[str]:
+        return [name for _, name in self._generations]
+
     def contains_any(self, dependencies: Iterable[Dependency]) -> bool:
         return any(
             item.generation <= self._generations.get((item.kind, item.name), -1)

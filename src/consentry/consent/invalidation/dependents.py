@@ -42,6 +42,10 @@ class DependentPermits:
         self, records: Sequence[Record], invalidated: InvalidatedSet
     ) -> list[OpenPermit]:
         """`records` are the open ones of `PERMIT_GROUP` and `RENEWAL_GROUP`."""
+        if invalidated.kinds == {"contract"} and len(names := invalidated.list_names()) == 1:
+            # The encoding of a dependent permit contains the id, so no other one needs decoding.
+            contract_id = names[0].encode()
+            records = [record for record in records if contract_id in record.value]
         permits = {r.key: decode(r.value, PermitRecord) for r in records if r.group == PERMIT_GROUP}
         others = {
             key: item

@@ -9,12 +9,7 @@ from contextlib import suppress
 from consentry.consent.contracts import Contracts
 from consentry.consent.messages import ATTEMPT_COUNT_MAX, ProbeHolder, ReportAttempts, StopAttempts
 from consentry.consent.permits.closing import PermitCloser
-from consentry.consent.permits.open_permits import (
-    PERMIT_GROUP,
-    OpenPermit,
-    OpenPermitIndex,
-    decode_permit,
-)
+from consentry.consent.permits.open_permits import PERMIT_GROUP, OpenPermit, OpenPermitIndex
 from consentry.consent.resources.peers import PeerResources
 from consentry.model.errors import ConsentryError
 from consentry.model.identity import NodeId
@@ -62,7 +57,7 @@ class IssuedPermits:
         await self._close_permits(
             [
                 permit
-                for permit in map(decode_permit, records)
+                for permit in map(self._index.get_permit, records)
                 if permit.attempt.run_id in run_ids and permit.attempt.kind == "execution"
             ]
         )

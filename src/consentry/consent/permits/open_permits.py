@@ -69,6 +69,11 @@ class OpenPermitIndex:
             self._entries[key] = _Entry(OpenPermit(key, attempt), asyncio.get_running_loop().time())
             self._keys_by_run.setdefault((attempt.run_id, attempt.holder), set()).add(key)
 
+    def get_permit(self, record: Record) -> OpenPermit:
+        """Like `decode_permit`. A key contains the digest of its attempt, so an entry suffices."""
+        entry = self._entries.get(record.key)
+        return decode_permit(record) if entry is None else entry.permit
+
     def is_closed(self, key: str) -> bool:
         """Return whether the local replica has the permit's closure."""
         return key not in self._entries and self._ledger.get_local(CLOSED_PREFIX + key) is not None
