@@ -109,6 +109,14 @@ class HeldAttempt:
         }
 
 
+def get_prober(issuer: str) -> NodeId:
+    """Return the node that receives heartbeats, and probes the holders that have sent none.
+
+    No other node of `issuer` then needs a connection to each holder.
+    """
+    return NodeId(issuer, 0)
+
+
 async def request_outcome(
     resources: PeerResources,
     held: HeldAttempt,
@@ -134,7 +142,7 @@ class Attempts:
     def __init__(self, resources: PeerResources) -> None:
         self._resources = resources
         self._attempts: dict[str, HeldAttempt] = {}
-        self._heartbeats: dict[NodeId, tuple[float, asyncio.Task[None] | None]] = {}
+        self._heartbeats: dict[str, tuple[float, asyncio.Task[None] | None]] = {}  # By member
         self._is_return_scheduled = False
         self._returning_ids: set[str] = set()
         self._unreturned: dict[NodeId, list[FinishedAttempt]] = {}
@@ -289,22 +297,18 @@ class Attempts:
         while True:
             await asyncio.sleep(_HEARTBEAT_INTERVAL_SECONDS)
             await gather_or_cancel(
-                asyncio.shield(self._start_heartbeat(node)) for node in held.approvers.values()
+                asyncio.shield(self._start_heartbeat(member)) for member in held.approvers
             )
 
-    def _start_heartbeat(self, approver: NodeId) -> asyncio.Task[None]:
-        """Return the current heartbeat to `approver`, which all attempts of this node share."""
+    def _start_heartbeat(self, member: str) -> asyncio.Task[None]:
+        """Return the current heartbeat to `member`, which all attempts of this node share."""
         now = asyncio.get_running_loop().time()
-        started_at, task = self._heartbeats.get(approver, (now, None))
+        started_at, task = self._heartbeats.get(member, (now, None))
         if task is None or (task.done() and now - started_at >= _HEARTBEAT_INTERVAL_SECONDS):
-            attempt_ids = [
-                attempt_id
-                for attempt_id, held in self._attempts.items()
-                if held.approvers.get(approver.member) == approver
-            ]
+            attempt_ids = [key for key, held in self._attempts.items() if member in held.approvers]
             request = ReportAttempts(tuple(attempt_ids[:ATTEMPT_COUNT_MAX]))
-            task = self._resources.tasks.start(self._send_heartbeat(approver, request))
-            self._heartbeats[approver] = now, task
+            task = self._resources.tasks.start(self._send_heartbeat(get_prober(member), request))
+            self._heartbeats[member] = now, task
         return task
 
     async def _send_heartbeat(self, approver: NodeId, request: ReportAttempts) -> None:

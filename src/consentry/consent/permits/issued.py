@@ -8,6 +8,7 @@ from contextlib import suppress
 
 from consentry.consent.contracts import Contracts
 from consentry.consent.messages import ATTEMPT_COUNT_MAX, ProbeHolder, ReportAttempts, StopAttempts
+from consentry.consent.permits.attempts import get_prober
 from consentry.consent.permits.closing import PermitCloser
 from consentry.consent.permits.open_permits import PERMIT_GROUP, OpenPermit, OpenPermitIndex
 from consentry.consent.resources.peers import PeerResources
@@ -110,7 +111,7 @@ class IssuedPermits:
                 live_ids.update(
                     await call_from_node(
                         resources.transport,
-                        NodeId(resources.member, 0),  # So that no other node needs a connection
+                        get_prober(resources.member),
                         ProbeHolder(holder, ids),
                         timeout_seconds=2 * _CALL_TIMEOUT_SECONDS,
                     )
