@@ -66,11 +66,15 @@ class IssuedPermits:
     async def _sweep_permits(self) -> None:
         environment = self._resources.environment
         node_count = len(environment.roster.get_member(environment.member).nodes)
+        interval_index = int(environment.get_time() / SWEEP_INTERVAL_SECONDS)
 
-        def is_due(key: str, age_seconds: float) -> bool:
-            """One node has the turn in each interval, in an order that depends on the permit."""
+        def is_due(permit: OpenPermit, age_seconds: float) -> bool:
+            """One node has the turn in each interval. A holder's older permits share one call."""
             interval_count = int(age_seconds / SWEEP_INTERVAL_SECONDS)
-            turn = zlib.crc32(key.encode()) + interval_count
+            if interval_count > 1:
+                turn = zlib.crc32(str(permit.attempt.holder).encode()) + interval_index
+            else:
+                turn = zlib.crc32(permit.key.encode()) + interval_count
             return interval_count > 0 and turn % node_count == environment.node.index
 
         by_holder: defaultdict[NodeId, list[OpenPermit]] = defaultdict(list)

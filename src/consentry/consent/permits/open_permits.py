@@ -95,13 +95,13 @@ class OpenPermitIndex:
             if item.kind == "execution" and get_requester(item.run_id) == requester
         }
 
-    def list_unattended(self, is_due: Callable[[str, float], bool]) -> list[OpenPermit]:
-        """Return the permits that no task attends, if `is_due(key, age_seconds)`."""
+    def list_unattended(self, is_due: Callable[[OpenPermit, float], bool]) -> list[OpenPermit]:
+        """Return the permits that no task attends, if `is_due(permit, age_seconds)`."""
         now = asyncio.get_running_loop().time()
         due = [
             entry
-            for key, entry in self._entries.items()
-            if not entry.closer_count and is_due(key, now - entry.added_at)
+            for entry in self._entries.values()
+            if not entry.closer_count and is_due(entry.permit, now - entry.added_at)
         ]
         for entry in due:
             if not entry.is_stored:
