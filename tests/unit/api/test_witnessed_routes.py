@@ -1,6 +1,7 @@
 """A route that takes access or rows away sends a witness before it answers."""
 
 import asyncio
+from contextlib import nullcontext
 from unittest import mock
 
 import pytest
@@ -21,6 +22,7 @@ from consentry.node.api import tables, tokens
 )
 def test_route_sends_a_witness(handler, arguments):
     call = mock.AsyncMock()
+    call.context.ledger.expedite_operations = nullcontext
     with mock.patch.multiple(tokens, get_bearer_token=mock.Mock(), get_token_id=mock.Mock()):
         asyncio.run(handler(call, *arguments))
     call.context.services.witnesses.publish.assert_awaited_once()
