@@ -69,7 +69,9 @@ def has_identifier(alliance, bank, identifiers):
     "sql", [SELF_JOIN_SQL, ACCOUNT_JOIN_SQL, ROWS_SQL], ids=["self", "accounts", "rows"]
 )
 def test_staged_result_equals_pooled_result(alliance, analyst, pooled, sql):
-    run = assert_pooled_result(analyst, pooled, create_contract(sql=sql, tokenize=TOKENIZE))
+    # `ROWS_SQL` releases `customer_name` in clear, which `ESCROW` must never receive.
+    contract = create_contract(sql=sql, tokenize=TOKENIZE, escrows=[CLEAR_ESCROW])
+    run = assert_pooled_result(analyst, pooled, contract)
     assert len(list_buckets(alliance, run, OWNERS[0])) >= 3
 
 
@@ -133,5 +135,6 @@ def test_escrow_has_no_identifier_in_files_or_memory(alliance, analyst, pooled):
 
     assert_pooled_result(analyst, pooled, {**contract, "escrows": [CLEAR_ESCROW]})
     assert has_identifier(alliance, CLEAR_ESCROW, identifiers)
+    assert not has_identifier(alliance, ESCROW, identifiers), "an earlier test released the names"
     assert_pooled_result(analyst, pooled, {**contract, "escrows": [ESCROW], "tokenize": tokenize})
     assert not has_identifier(alliance, ESCROW, identifiers)
