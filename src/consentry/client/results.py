@@ -106,9 +106,10 @@ class _Download:
 class ResultStream:
     """The result in Arrow's IPC stream format."""
 
-    def __init__(self, session: Session, run_id: str) -> None:
+    def __init__(self, session: Session, run_id: str, gateway: Endpoint | None) -> None:
         self._session = session
         self._run_id = run_id
+        self._gateway = gateway
         self._download: _Download | None = None
         self._offset = 0
         self._is_complete = False
@@ -154,7 +155,7 @@ class ResultStream:
             self._download, chunk = await self._session.run(
                 read_from,
                 timeout_seconds,
-                first=current.endpoint if current else None,
+                first=current.endpoint if current else self._session.resolve_gateway(self._gateway),
             )
         finally:
             for download in downloads.values():
@@ -175,11 +176,11 @@ class ResultStream:
 
 
 async def fetch_table(
-    session: Session, run_id: str, timeout_seconds: float | None
+    session: Session, run_id: str, timeout_seconds: float | None, gateway: Endpoint | None
 ) -> "pyarrow.Table":
     deadline = Deadline(timeout_seconds)
     data = bytearray()
-    async with aclosing(ResultStream(session, run_id)) as stream:
+    async with aclosing(ResultStream(session, run_id, gateway)) as stream:
         while chunk := await stream.read(deadline):
             data += chunk
     return await run_in_thread(_read_table, data)
@@ -190,8 +191,9 @@ async def iter_batches(
     run_id: str,
     timeout_seconds: float | None,
     start_timeout_seconds: float | None,
+    gateway: Endpoint | None,
 ) -> AsyncGenerator["pyarrow.RecordBatch"]:
-    async with aclosing(ResultStream(session, run_id)) as stream:
+    async with aclosing(ResultStream(session, run_id, gateway)) as stream:
         # The wait for the run may be long, so it must not occupy a thread.
         first_chunk = await stream.read(Deadline(start_timeout_seconds))
         async with aclosing(_BlockingFile(stream, first_chunk, timeout_seconds)) as file:

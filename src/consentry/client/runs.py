@@ -44,7 +44,11 @@ class AsyncRun:
     A `timeout_seconds` of None waits indefinitely. A `TimeoutError` leaves the run going.
     """
 
-    def __init__(self, session: Session, status: RunStatus) -> None:
+    def __init__(
+        self, session: Session, status: RunStatus, gateway: Endpoint | None = None
+    ) -> None:
+        """`gateway` drives the run, so requests there need no forwarding."""
+        self._gateway = gateway
         self.run_id = status.run_id
         self.contract_id = status.contract_id
         self.status = status
@@ -82,7 +86,8 @@ class AsyncRun:
                 if status.is_finished or deadline.is_expired:
                     return status
 
-        self.status = await self._session.run(wait_at, deadline.get_timeout_seconds())
+        first = self._session.resolve_gateway(self._gateway)
+        self.status = await self._session.run(wait_at, deadline.get_timeout_seconds(), first=first)
         if not self.status.is_finished:
             raise self.status.create_pending_error()
         return self.status
@@ -93,7 +98,7 @@ class AsyncRun:
 
     async def fetch_result(self, timeout_seconds: float | None = None) -> "pyarrow.Table":
         """Wait for the run and return its result, or raise `RefusedError`."""
-        return await results.fetch_table(self._session, self.run_id, timeout_seconds)
+        return await results.fetch_table(self._session, self.run_id, timeout_seconds, self._gateway)
 
     def iter_batches(
         self, timeout_seconds: float | None = None, *, start_timeout_seconds: float | None = None
@@ -106,7 +111,7 @@ class AsyncRun:
         if start_timeout_seconds is None:
             start_timeout_seconds = timeout_seconds
         return results.iter_batches(
-            self._session, self.run_id, timeout_seconds, start_timeout_seconds
+            self._session, self.run_id, timeout_seconds, start_timeout_seconds, self._gateway
         )
 
     async def fetch_pandas(self, timeout_seconds: float | None = None) -> Any:
@@ -245,15 +250,18 @@ class RunMethods(ClientBase):
         timeout_seconds: float | None,
     ) -> AsyncRun:
         key = secrets.token_hex(16) if idempotency_key is None else idempotency_key
-        status = await self._session.request(
-            "POST",
-            path,
-            RunStatus,
-            query={"idempotency_key": key},
-            content=content,
-            timeout_seconds=timeout_seconds,
-        )
-        return AsyncRun(self._session, status)
+        with self._session.assign_gateway() as gateway:
+            is_preferred = gateway is self._session.endpoints[0]
+            status = await self._session.request(
+                "POST",
+                path,
+                RunStatus,
+                query={"idempotency_key": key},
+                content=content,
+                timeout_seconds=timeout_seconds,
+                first=gateway,
+            )
+        return AsyncRun(self._session, status, None if is_preferred else gateway)
 
     async def get_run(self, run_id: str) -> AsyncRun:
         status = await self._session.request("GET", f"/v1/runs/{quote(run_id)}", RunStatus)

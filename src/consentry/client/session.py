@@ -8,8 +8,9 @@ import socket
 import ssl
 import time
 import urllib.parse
-from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Iterable
-from contextlib import suppress
+from collections import Counter
+from collections.abc import AsyncGenerator, Awaitable, Callable, Coroutine, Iterable, Iterator
+from contextlib import contextmanager, suppress
 from functools import cached_property
 from typing import Any, TypeVar
 
@@ -41,6 +42,9 @@ LONG_POLL_SECONDS = 20.0
 RESPONSE_GRACE_SECONDS = 0.5
 # A connection fails once the node's machine has acknowledged nothing for this long.
 ACKNOWLEDGMENT_TIMEOUT_SECONDS = 15
+# With fewer unanswered submissions, the preferred node's warm caches outweigh its backlog.
+SPREAD_SUBMISSION_COUNT_MIN = 8
+DEMOTION_SECONDS = 30.0  # How long a failed node is excluded from that load balancing
 
 
 def _create_socket(address: aiohttp.AddrInfoType) -> socket.socket:
@@ -100,6 +104,8 @@ class Session:
         self.timeout_seconds = timeout_seconds
         self._background_tasks: set[asyncio.Task[None]] = set()
         self._is_closed = False
+        self._submission_counts: Counter[Endpoint] = Counter()  # Of unanswered ones
+        self._demotion_times: dict[Endpoint, float] = {}
         self._ssl_context = create_tls_context(is_server=False)
         try:
             self._ssl_context.load_verify_locations(cadata=profile.ca_certificate)
@@ -131,6 +137,26 @@ class Session:
         impairment_times: dict[Endpoint, float] = {}
         return [Endpoint(self._http, url, silences, impairment_times) for url in self.profile.urls]
 
+    @contextmanager
+    def assign_gateway(self) -> Iterator[Endpoint]:
+        """Yield the node for one submission. See journal/submission-bursts.md."""
+        gateway, counts = self.endpoints[0], self._submission_counts
+        if counts[gateway] >= SPREAD_SUBMISSION_COUNT_MIN:
+            gateway = min(map(self.resolve_gateway, self.endpoints), key=counts.__getitem__)
+        counts[gateway] += 1
+        try:
+            yield gateway
+        finally:
+            counts[gateway] -= 1
+
+    def resolve_gateway(self, gateway: Endpoint | None) -> Endpoint:
+        """Return `gateway`, or the preferred node if `gateway` is None or has failed recently."""
+        if gateway is None or (
+            time.monotonic() - self._demotion_times.get(gateway, -math.inf) < DEMOTION_SECONDS
+        ):
+            return self.endpoints[0]
+        return gateway
+
     async def request(
         self,
         method: str,
@@ -141,6 +167,7 @@ class Session:
         body: object = None,
         content: Any = None,
         timeout_seconds: float | None = None,
+        first: Endpoint | None = None,
     ) -> ResultT:
         """Send a request to as many nodes as it takes to get an answer.
 
@@ -163,7 +190,7 @@ class Session:
             )
 
         try:
-            return await self.run(send_copy, timeout_seconds)
+            return await self.run(send_copy, timeout_seconds, first=first)
         except (TimeoutError, AuthenticationError) as error:
             if method != "GET" and (copy_count > 1 or isinstance(error, TimeoutError)):
                 error.args = (f"{error}. It is unknown whether the request takes effect",)
@@ -298,6 +325,7 @@ class Session:
     def _demote(self, endpoint: Endpoint) -> None:
         self.endpoints.remove(endpoint)
         self.endpoints.append(endpoint)
+        self._demotion_times[endpoint] = time.monotonic()
 
     def start_background(self, request: Coroutine[Any, Any, object]) -> None:
         """Run `request` without waiting for it. `close` gives it a moment to finish."""
