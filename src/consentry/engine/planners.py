@@ -2,15 +2,19 @@
 
 import asyncio
 from collections import Counter
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
+from consentry.engine.pipeline import BatchAbortedError, CallPipeline
 from consentry.model.errors import InvalidContractError, OverloadedError
 from consentry.runtime.priority import Priority, PrioritySemaphore, get_current_requester
 from consentry.workers.handle import WORKER_FAILURE_COUNT_MAX, WorkerFailedError, retry_if_hung
 from consentry.workers.pools import ExclusivePool, WorkerFactory
 
 _WORKERS_PER_LANE = 2
+# Of a requester's earlier calls and the quick lane's waiters. A call behind that many is batched.
+_BACKLOG_COUNT_MIN = 2
 _CALL_COUNT_MAX = 1024
 _CALL_COUNT_PER_REQUESTER_MIN = 8  # Admitted past that count, up to twice the count
 # CPU time, so that a pause or an overload does not make a contract invalid.
@@ -34,6 +38,7 @@ class Planners:
         )
         self.quick_lane = PrioritySemaphore(_WORKERS_PER_LANE)
         self.slow_lane = PrioritySemaphore(_WORKERS_PER_LANE)
+        self.pipeline = CallPipeline(self._pool, self.quick_lane, _BACKLOG_COUNT_MIN)
         self._call_counts: Counter[str] = Counter()  # By requester
         self.total_counts: Counter[str] = Counter()  # By function
 
@@ -49,6 +54,9 @@ class Planners:
         self.total_counts[function.partition(":")[2]] += 1
         lane, failure_count = self.quick_lane, 0
         try:
+            if own_count + lane.waiter_count >= _BACKLOG_COUNT_MIN:
+                with suppress(BatchAbortedError):
+                    return await self.pipeline.call(priority, function, arguments, result_type)
             while failure_count < WORKER_FAILURE_COUNT_MAX:
                 call = partial(self._call_in_lane, lane, priority, function, arguments, result_type)
                 try:

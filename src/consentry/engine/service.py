@@ -115,6 +115,7 @@ class WorkerEngine:
     def get_queues(self) -> dict[str, PrioritySemaphore]:
         return {
             "planners": self._planners.quick_lane,
+            "planner_batches": self._planners.pipeline.slots,
             "slow_planners": self._planners.slow_lane,
             "scanners": self._scanners.pool.slots,
             "small_tables": self._scanners.small_table_pool.slots,
