@@ -145,3 +145,7 @@ The slowest small analyses:
 | Waiting for others | An escrow's node asked a source for more buckets only when one bucket was complete from all sources. In one run, the largest bank's rows were ready at 45 s, and 60% of them were requested at 77 s |
 | A queue that ignores size | The slowest small analyses waited 22 s on average in the run queue of the largest bank's one busy node |
 | Repeated work, in the sustained pass | 158 moves for a full disk, and 199 starved workers replaced as hung. A slow revocation was repeated at all five nodes |
+
+## The question for the second cluster
+
+Which queue still holds the largest bank's streams after the first changes, and do the final ones hold against 0.6.0, alternated? One machine has neither the unequal hosts nor the links.
