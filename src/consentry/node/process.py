@@ -49,7 +49,7 @@ from consentry.node.member_documents import MemberDocuments
 from consentry.node.memory import limit_malloc_arenas, trim_heap_periodically
 from consentry.node.roster_store import RosterStore, read_bootstrap_roster
 from consentry.node.services import Services
-from consentry.runtime.cpu import is_host_saturated
+from consentry.runtime.cpu import is_host_saturated, read_runnable_seconds
 from consentry.runtime.environment import Environment
 from consentry.runtime.tasks import wait_for_first
 from consentry.tables.blobs import ReplicatedBlobStore
@@ -201,7 +201,7 @@ def _create_context(
         roster,
         clock.get_time,
         SystemRandom(),
-        time.thread_time,
+        read_runnable_seconds,
         is_host_saturated,
     )
     transport = TlsTransport(config.node, roster, identity)

@@ -13,6 +13,7 @@ from time import monotonic, process_time
 
 from consentry.runtime.liveness import Health
 
+_STATISTICS_PATH = "/proc/thread-self/schedstat"
 _CPU_WINDOW_SECONDS = 0.25
 _BUSY_CPU_SHARE = 0.7
 _TICK_SECONDS = 0.025
@@ -36,8 +37,14 @@ def is_host_saturated() -> bool:
     )
 
 
+def read_runnable_seconds() -> float:
+    """Return how long this thread has run or waited for a core."""
+    run_nanoseconds, queued_nanoseconds, _ = Path(_STATISTICS_PATH).read_text().split()
+    return (int(run_nanoseconds) + int(queued_nanoseconds)) / 1e9
+
+
 class CpuMeter:
-    """Tells whether the event loop itself, and not the machine around it, is the bottleneck."""
+    """Tells whether `get_cpu_time` grows by more than `busy_share` of the elapsed time."""
 
     def __init__(
         self, get_cpu_time: Callable[[], float], busy_share: float = _BUSY_CPU_SHARE
@@ -75,7 +82,7 @@ class SchedulingMeter:
         self._loop = asyncio.get_running_loop()
         self._delayed = _LateTicks()
         self._suspended = _LateTicks()
-        self._statistics = io.FileIO("/proc/thread-self/schedstat")
+        self._statistics = io.FileIO(_STATISTICS_PATH)
         self._timer: asyncio.TimerHandle | None = None
         self._next_tick_time = 0.0
 

@@ -20,7 +20,7 @@ class Environment:
     roster: Roster
     get_time: Callable[[], float]  # Wall clock, Unix seconds
     random: Random  # `random.SystemRandom` in production
-    get_cpu_time: Callable[[], float] = lambda: 0.0  # Seconds of CPU used by the event loop
+    get_cpu_time: Callable[[], float] = lambda: 0.0  # Seconds in which the event loop was runnable
     is_host_saturated: Callable[[], bool] = lambda: False
     versions: VersionRange = SUPPORTED_VERSIONS
 
