@@ -11,6 +11,7 @@ import os
 import statistics
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -27,6 +28,7 @@ _OWNER, _ESCROW = "bank_01", "bank_02"
 _PART_COUNT, _PART_ROW_COUNT = 18, 550_000  # Smaller parts would be merged
 # In proportion to the small parts. The hashes make the scans, and not the escrow, the bottleneck.
 _THRESHOLDS = {
+    "decoded_table_stored_bytes_max": 1,
     "scan_task_cost": 8 << 20,
     "parallel_scan_cost_min": 1 << 20,
     "output_bytes_per_part_range": 16 << 10,
@@ -63,13 +65,18 @@ def _start_alliance(alliance: LocalAlliance) -> None:
         alliance.connect(_OWNER, "admin").load_table("payments", part.to_arrow_table())
 
 
-def _pin_nodes(alliance: LocalAlliance, cores: list[int]) -> None:
-    """A node's workers are in its process group."""
+def _pin_nodes(alliance: LocalAlliance, cores: list[int], stop: threading.Event) -> None:
+    """A node's workers join its process group, but do not inherit its affinity."""
     groups = {n.pid: cores[n.index if n.member == _OWNER else 3] for n in alliance.nodes}
-    for path in Path("/proc").glob("[0-9]*/task/*"):
-        with contextlib.suppress(OSError):
-            if (core := groups.get(os.getpgid(int(path.name)))) is not None:
-                os.sched_setaffinity(int(path.name), {core})
+    pinned_pids: set[int] = set()
+    os.sched_setaffinity(0, {cores[3]})
+    while not stop.wait(0.05):
+        for pid in {int(name) for name in os.listdir("/proc") if name.isdigit()} - pinned_pids:
+            with contextlib.suppress(OSError):
+                if (core := groups.get(os.getpgid(pid))) is not None:
+                    for thread_id in os.listdir(f"/proc/{pid}/task"):
+                        os.sched_setaffinity(int(thread_id), {core})
+                    pinned_pids.add(pid)
 
 
 def _format_sql(kind: str, table: str) -> str:
@@ -109,19 +116,23 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path)
     parser.add_argument("--busy-loop-count", type=int, default=4)
+    parser.add_argument("--staged-count", type=int, default=10)
+    parser.add_argument("--unstaged-count", type=int, default=6)
     arguments, cores = parser.parse_args(), sorted(os.sched_getaffinity(0))
     with contextlib.ExitStack() as stack:
         directory = stack.enter_context(TemporaryDirectory(dir=arguments.directory))
         alliance = stack.enter_context(LocalAlliance(Path(directory, "alliance")))
         _start_alliance(alliance)
-        _pin_nodes(alliance, cores)
+        stop = threading.Event()
+        stack.callback(stop.set)
+        threading.Thread(target=_pin_nodes, args=(alliance, cores, stop)).start()
         _measure_burst(alliance, ["unstaged", "unstaged", "staged"])
-        _pin_nodes(alliance, cores)
         for _ in range(arguments.busy_loop_count):
             process = stack.enter_context(subprocess.Popen([sys.executable, "-c", "while 1: pass"]))
             stack.callback(process.kill)
             os.sched_setaffinity(process.pid, {cores[2]})
-        burst = _measure_burst(alliance, ["unstaged"] * 12 + ["staged"] * 4)
+        kinds = ["unstaged"] * arguments.unstaged_count + ["staged"] * arguments.staged_count
+        burst = _measure_burst(alliance, kinds)
         print(json.dumps({"burst": burst, "alone": _measure_burst(alliance, ["alone"])}))
 
 

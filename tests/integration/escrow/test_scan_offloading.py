@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from consentry.client.profile import load_profile
 from consentry.devtools.alliance import LocalAlliance
 from consentry.devtools.preparation import AllianceOptions, prepare_alliance
-from consentry.node.config import CONFIG_FILE_NAME
+from consentry.node.config import BLOB_DIRECTORY_NAME, CONFIG_FILE_NAME
 from tests.support.alliances import (
     TIMEOUT_SECONDS,
     create_contract,
@@ -98,17 +98,41 @@ def test_idle_replicas_scan_and_rows_leave_once(alliance, sql, bound):
     assert any("buckets" in item for item in details) == (sql == JOIN_SQL)
 
 
-def test_task_of_a_paused_replica_runs_locally(alliance):
-    initial_counts, parameters = count_offloaded_tasks(alliance), {"salt": "b", "bound": "04"}
+def start_offloading_run(alliance, parameters):
+    """Return the run, and the indexes of the nodes other than the one that serves it."""
+    initial_counts = count_offloaded_tasks(alliance)
 
     def list_offloading_indexes():
         counts = enumerate(count_offloaded_tasks(alliance))
         return [index for index, count in counts if count > initial_counts[index]]
 
     run = submit_run(alliance, ROWS_SQL, parameters)
-    paused_index = (wait_until(list_offloading_indexes)[0] + 1) % 3
+    return run, sorted({0, 1, 2} - {wait_until(list_offloading_indexes)[0]})
+
+
+def test_task_of_a_paused_replica_runs_locally(alliance):
+    parameters = {"salt": "b", "bound": "04"}
+    run, (paused_index, _) = start_offloading_run(alliance, parameters)
+
     alliance.pause_node(OWNER, paused_index)
     try:
         assert_result(run, ROWS_SQL, parameters)
     finally:
         alliance.resume_node(OWNER, paused_index)
+
+
+def test_task_runs_locally_if_the_replicas_have_damaged_parts(alliance):
+    run, indexes = start_offloading_run(alliance, {"salt": "c", "bound": "04"})
+    run.fetch_result(timeout_seconds=TIMEOUT_SECONDS)
+    for index in indexes:
+        directory = Path(alliance.get_node(OWNER, index).data_directory, BLOB_DIRECTORY_NAME)
+        paths = [p for p in directory.iterdir() if p.is_file() and p.stat().st_size > 10_000]
+        assert len(paths) >= PART_COUNT
+        for path in paths:
+            if index == indexes[0]:
+                path.unlink()
+            else:
+                path.write_bytes(bytes(path.stat().st_size))
+
+    parameters = {"salt": "d", "bound": "04"}
+    assert_result(submit_run(alliance, ROWS_SQL, parameters), ROWS_SQL, parameters)
