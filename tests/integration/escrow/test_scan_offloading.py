@@ -21,11 +21,11 @@ from tests.support.alliances import (
 from tests.support.api.http_client import send_request
 
 OWNER, ESCROW = "bank_01", "bank_02"
-PART_COUNT, PART_ROW_COUNT = 7, 100_000  # More parts would be merged
+PART_COUNT, PART_ROW_COUNT = 7, 200_000  # More parts would be merged
 SETTINGS = """
 [limits]
 thread_count = 2
-partition_bytes = 1_000_000
+partition_bytes = 2_000_000
 [thresholds]
 estimated_bytes_min = 1
 sampled_output_bytes_min = 1

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import logging
 import math
+from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from typing import Protocol
@@ -28,6 +29,7 @@ _FAILURE_DELAY_SECONDS = 5.0
 _WAIT_SECONDS_MIN = 0.05  # A local scanner that is free sooner costs less than the transfer
 # A smaller difference between two backlogs is noise, for which both would send tasks in turn.
 _LAG_TASK_COUNT, _LAG_SHARE = 2, 0.1
+_LAG_REPORT_COUNT_MIN = 4  # The requests of one run reach the replicas at different times.
 _TASK_COST_SHARE_MIN = 1 / 16  # Of `scan_task_cost`. A cheaper task costs less than its transfer
 _JOIN_KEY_BYTES_MAX = 1 << 20
 
@@ -63,6 +65,8 @@ class _Replica:
     reported_at: float = -math.inf
     retry_at: float = 0.0
     unreported_cost: float = 0.0  # Of the tasks that were assigned since `reported_at`
+    # By `is_bulk`: the consecutive reports with over half of the tolerated lag
+    lag_report_counts: Counter[bool] = field(default_factory=Counter)
     task_count: int = 0  # In progress
     is_polling: bool = False
 
@@ -190,7 +194,7 @@ class Offloader:
         assert self.client is not None
         self._timer, now = None, asyncio.get_running_loop().time()
         self._schedule_poll()
-        if self.get_backlog().get_cost(True) <= _LAG_TASK_COUNT * get_thresholds().scan_task_cost:
+        if self.get_backlog().get_cost(True) <= _get_tolerated_lag(0):
             return
         self._replicas = {
             node: self._replicas.get(node) or _Replica(node) for node in self.client.list_replicas()
@@ -207,8 +211,14 @@ class Offloader:
         except ConsentryError:
             replica.retry_at = loop.time() + _FAILURE_DELAY_SECONDS
         else:
-            replica.reported_at = loop.time()
+            if loop.time() > replica.reported_at + _REPORT_LIFETIME_SECONDS:
+                replica.lag_report_counts.clear()
+            replica.reported_at, backlog = loop.time(), self.get_backlog()
             replica.unreported_cost -= reported_cost
+            for is_bulk in (False, True):
+                cost = backlog.get_cost(is_bulk)
+                lags = cost - replica.backlog.get_cost(is_bulk) > _get_tolerated_lag(cost) / 2
+                replica.lag_report_counts[is_bulk] = lags * (replica.lag_report_counts[is_bulk] + 1)
             self._assign_tasks()
         finally:
             replica.is_polling = False
@@ -257,9 +267,15 @@ def _get_rank(key: _QueueKey) -> tuple[float, ...]:
 
 def _measure_excess_lag(backlog: Backlog, replica: _Replica, is_bulk: bool) -> float:
     """Return the cost by which `backlog` exceeds that of `replica`, less the tolerated lag."""
-    tolerated_cost = _LAG_TASK_COUNT * get_thresholds().scan_task_cost
+    if replica.lag_report_counts[is_bulk] < _LAG_REPORT_COUNT_MIN:
+        return 0.0
+    cost = backlog.get_cost(is_bulk)
     replica_cost = replica.backlog.get_cost(is_bulk) + replica.unreported_cost
-    return (1 - _LAG_SHARE) * backlog.get_cost(is_bulk) - tolerated_cost - replica_cost
+    return cost - replica_cost - _get_tolerated_lag(cost)
+
+
+def _get_tolerated_lag(cost: float) -> float:
+    return _LAG_SHARE * cost + _LAG_TASK_COUNT * get_thresholds().scan_task_cost
 
 
 def _is_worth_offloading(task: ScanTask) -> bool:
