@@ -123,7 +123,7 @@ Stripes are equal, so the slowest host ended every run: in one wave a host was i
 | Neither, with the node's [short time slice](wave-control-plane.md#a-third-design-a-short-time-slice) | 19.1, 19.9 | 43, 50 | 46, 48 |
 
 The third row released no more bytes than the others. The second gained nothing by itself, and stays only because the third was measured with it. The stripes of a run in
-stages do not move, since five escrow nodes would have to agree on the new replica.
+stages do not move, since five escrow nodes would have to agree on the new replica. [Offloading](scan-offloading.md) later replaced the second request.
 
 ## Smaller changes, not measured by themselves
 
