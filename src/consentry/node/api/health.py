@@ -53,6 +53,8 @@ async def get_health(call: Call, probe_peers: bool = False) -> NodeHealth:
             async with asyncio.timeout(PROBE_SECONDS):
                 await gather_or_cancel(map(transport.wait_until_silent, nodes))
     state, message = _get_state(context)
+    if state == "ready":
+        message = _get_notice(context)
     versions = context.upgrades.versions
     return NodeHealth(
         node=str(context.environment.node),
@@ -114,17 +116,22 @@ def _get_state(context: NodeContext) -> tuple[NodeState, str]:
         return "recovering", _describe_copy("archive files", context.ledger.archive.restore_error)
     if (sandbox_error := context.engine.get_sandbox_error()) is not None:
         return "no_sandbox", sandbox_error
+    return "ready", ""
+
+
+def _get_notice(context: NodeContext) -> str:
+    """Return what a ready node's operator has to do. Readiness probes are too frequent for this."""
     if context.documents.get_status().diverged_documents:
-        return "ready", "a restore has lost keys of the member; run `consentry member rotate-keys`"
+        return "a restore has lost keys of the member; run `consentry member rotate-keys`"
     if context.services.hold.is_held_locally:  # Still ready, since officers need its API.
-        return "ready", "the member is on hold and grants nothing; see `consentry hold`"
+        return "the member is on hold and grants nothing; see `consentry hold`"
     if members := context.documents.get_status().unconfirmed_members:
-        return "ready", f"{', '.join(members)} must still confirm the member's keys and addresses"
+        return f"{', '.join(members)} must still confirm the member's keys and addresses"
     if get_node_key(context) != context.roster_store.get_own_document().get_latest_key(
         context.config.index
     ):
-        return "ready", "a key rotation is unfinished; repeat `consentry member rotate-keys`"
+        return "a key rotation is unfinished; repeat `consentry member rotate-keys`"
     version = context.environment.versions.highest
     if context.upgrades.versions.get_active_version() < version:
-        return "ready", f"version {version} is not finalized; see `consentry upgrade status`"
-    return "ready", ""
+        return f"version {version} is not finalized; see `consentry upgrade status`"
+    return ""
