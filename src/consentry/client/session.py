@@ -45,6 +45,8 @@ ACKNOWLEDGMENT_TIMEOUT_SECONDS = 15
 # With fewer unanswered submissions, the preferred node's warm caches outweigh its backlog.
 SPREAD_SUBMISSION_COUNT_MIN = 8
 DEMOTION_SECONDS = 30.0  # How long a failed node is excluded from that load balancing
+# After a refusal for overload, further nodes' run queues would only take other users' share.
+OVERLOAD_SECONDS = 30.0
 
 
 def _create_socket(address: aiohttp.AddrInfoType) -> socket.socket:
@@ -106,6 +108,7 @@ class Session:
         self._is_closed = False
         self._submission_counts: Counter[Endpoint] = Counter()  # Of unanswered ones
         self._demotion_times: dict[Endpoint, float] = {}
+        self._overloaded_at = -math.inf
         self._ssl_context = create_tls_context(is_server=False)
         try:
             self._ssl_context.load_verify_locations(cadata=profile.ca_certificate)
@@ -141,7 +144,8 @@ class Session:
     def assign_gateway(self) -> Iterator[Endpoint]:
         """Yield the node for one submission. See journal/submission-bursts.md."""
         gateway, counts = self.endpoints[0], self._submission_counts
-        if counts[gateway] >= SPREAD_SUBMISSION_COUNT_MIN:
+        is_overloaded = time.monotonic() - self._overloaded_at < OVERLOAD_SECONDS
+        if counts[gateway] >= SPREAD_SUBMISSION_COUNT_MIN and not is_overloaded:
             gateway = min(map(self.resolve_gateway, self.endpoints), key=counts.__getitem__)
         counts[gateway] += 1
         try:
@@ -306,6 +310,7 @@ class Session:
                         # The node stays preferred for other requests, since its caches are warm.
                         delay_seconds = overload_backoff.get_next_delay()
                         retry_after_seconds = error.retry_after_seconds
+                        self._overloaded_at = time.monotonic()
                         continue
                     self._demote(endpoint)
                     if len(errors) == len(self.endpoints):

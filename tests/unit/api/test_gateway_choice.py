@@ -9,6 +9,7 @@ import pytest
 import consentry
 from consentry.client.endpoint import Endpoint
 from consentry.client.session import SPREAD_SUBMISSION_COUNT_MIN
+from consentry.model.errors import OverloadedError
 from tests.support.api.stubs import CONTRACT
 
 
@@ -46,3 +47,12 @@ def test_large_burst_is_balanced_and_each_result_is_fetched_at_its_gateway(membe
 def test_share_of_a_stopped_node_fails_over_and_the_next_burst_omits_it(member):
     member.nodes[2].stop()
     assert run_bursts(member, 30, 30) == [20 + 15, 10 + 15, 0]
+
+
+def test_burst_after_a_refusal_for_overload_stays_at_the_first_node(member):
+    async def refuse_first_request(node):
+        if node.submit_count == 1:
+            raise OverloadedError("queue full", retry_after_seconds=1)
+
+    member.before_submit = refuse_first_request
+    assert run_bursts(member, 1, 30) == [2 + 30, 0, 0]
