@@ -74,7 +74,9 @@ class WorkerEngine:
         )
         self._plans = Memo(_PLAN_CACHE_BYTES)
         self._scanners = Scanners(environment.member, config, self._spawner, self._supervisor)
-        self._server = StreamServer(config, self._scanners, self._create_sender)
+        self._server = StreamServer(
+            config, self._scanners, self._create_sender, self._spawner.get_workers
+        )
         self._client = StreamClient(config, environment.roster, self._create_receiver)
         self._runner = JobRunner(environment, config, self._spawner, self._supervisor)
         self._outputs = OutputFiles(config, self._spawner)
@@ -107,7 +109,8 @@ class WorkerEngine:
         return self._scanners.offloader.offloaded_count
 
     def create_replica_scans(self, resources: TableResources) -> ReplicaScans:
-        return ReplicaScans(resources, self._scanners, self._client, self._config.blob_directory)
+        directory, slow_streams = self._config.blob_directory, self._server.slow_streams
+        return ReplicaScans(resources, self._scanners, self._client, directory, slow_streams)
 
     def get_planner_call_counts(self) -> dict[str, int]:
         return self._planners.total_counts

@@ -18,6 +18,7 @@ from consentry.owner.scan.outgoing import Stream
 from consentry.owner.scan.scanners import Scanners
 from consentry.owner.scan.tasks import ScanTask
 from consentry.owner.scan.transfer import BULK_BYTES_MIN
+from consentry.owner.slow_streams import CheckSlowStream, SlowStreamChecker
 from consentry.runtime.priority import Priority
 from consentry.runtime.tasks import wait_for_first
 from consentry.streams.incoming import StreamClient
@@ -54,14 +55,17 @@ class ReplicaScans:
         scanners: Scanners,
         client: StreamClient,
         blob_directory: Path,
+        slow_streams: SlowStreamChecker,
     ) -> None:
         self._resources = resources
         self._scanners = scanners
         self._client = client
         self._blob_directory = blob_directory
+        self._slow_streams = slow_streams
 
     def start(self) -> None:
         self._resources.transport.register(GetScanBacklog, self._handle_backlog_request)
+        self._resources.transport.register(CheckSlowStream, self._slow_streams.handle_request)
         self._resources.streams.register(RunScanTask, self._handle_task)
         self._scanners.offloader.client = self
 

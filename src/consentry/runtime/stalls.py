@@ -36,6 +36,7 @@ class StreamStatus(asyncio.Event):
     def __init__(self) -> None:
         super().__init__()
         self.is_receiving = False  # It is connected, and neither rows nor a heartbeat are overdue
+        self.is_degraded = False  # It delivers, but far slower than another replica would
         self.staged_bytes = 0
 
 

@@ -175,7 +175,7 @@ class StreamClient:
                 data, error = await self._call_receiver(
                     connection, "streams.receiver:pull", arguments, _PullReply
                 )
-        detector.record_progress()
+        detector.record_progress(sum(item.byte_count for item in data.inputs) if data else 0)
         self._release(connection)
         if data is None:
             raise ConsentryError.from_info(error)

@@ -60,6 +60,9 @@ class Spawner:
         except SandboxUnavailableError as error:
             self._record_sandbox_error(error)
 
+    def get_workers(self) -> list[Worker]:
+        return list(self._workers)
+
     def check_sandbox(self) -> None:
         if self.sandbox_error is not None:
             raise SandboxUnavailableError(str(self.sandbox_error))

@@ -20,7 +20,8 @@ def test_task_of_another_member_or_version_is_refused(member, version, error_typ
     router = SimpleNamespace(register=handlers.__setitem__)
     engine = SimpleNamespace(steps=SimpleNamespace(version="1"))
     resources = SimpleNamespace(member="owner", transport=router, streams=router, engine=engine)
-    ReplicaScans(resources, SimpleNamespace(offloader=SimpleNamespace()), None, Path()).start()
+    scanners = SimpleNamespace(offloader=SimpleNamespace())
+    ReplicaScans(resources, scanners, None, Path(), SimpleNamespace(handle_request=None)).start()
     stream = SimpleNamespace(peer=NodeId(member, 0))
 
     with pytest.raises(error_type):

@@ -28,6 +28,8 @@ GUARDED_ADDITIONS: dict[str, str] = {
     "NORMAL response CancelTask": "a node of version 6 finishes the task, and nobody reads it",
     "NORMAL request GetScanBacklog": "a node of version 6 fails it, and so gets no scan task",
     "NORMAL response GetScanBacklog": "a node of version 6 fails it, and so gets no scan task",
+    "NORMAL request CheckSlowStream": "a node of version 6 fails it, and so keeps its stream",
+    "NORMAL response CheckSlowStream": "a node of version 6 fails it, and so keeps its stream",
     "stream RunScanTask": "sent only to a node that has answered GetScanBacklog",
     "NORMAL request PreviewApprovals": "the caller treats a node of version 6 as silent",
     "NORMAL response PreviewApprovals": "the caller treats a node of version 6 as silent",

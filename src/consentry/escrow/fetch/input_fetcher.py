@@ -16,6 +16,7 @@ from consentry.escrow.fetch.part_ranges import (
     divide_requests,
     get_stream_count_max,
 )
+from consentry.escrow.fetch.range_lag import RangeLag
 from consentry.escrow.fetch.requests import Requests
 from consentry.escrow.fetch.stream_hedging import pull_from_replicas
 from consentry.ir.plan import Fragment
@@ -39,6 +40,7 @@ async def pull_from_owner(
     offset: int = 0,
     *,
     is_spooled: bool = False,
+    lag: RangeLag | None = None,
 ) -> StagedStream:
     """Like `pull_from_replicas`, with the errors on which a run's driver acts."""
     spool_errors: dict[NodeId, SpoolWriteError] = {}
@@ -56,7 +58,7 @@ async def pull_from_owner(
 
     try:
         stream = await pull_from_replicas(
-            resources, nodes, pull_from_node, offset, is_spooled=is_spooled
+            resources, nodes, pull_from_node, offset, is_spooled=is_spooled, lag=lag
         )
     except UnavailableError as error:
         is_majority_full = len(spool_errors) > len(nodes) // 2
@@ -202,8 +204,10 @@ class InputFetcher:
         is_large = answer.byte_count >= _LARGE_STREAM_BYTES_MIN * len(streams)
         # Runs with few part ranges must not all meet on the same replicas.
         offset = self._resources.environment.random.randrange(self._count_nodes(answer.owner))
+        is_repeatable = answer.byte_count <= self._large_bytes  # Else too long to start again
+        lag = RangeLag(self._resources.transport, len(streams)) if is_repeatable else None
         await gather_or_cancel(
-            self._pull_stream(answer.owner, inputs, None, offset + index, is_large)
+            self._pull_stream(answer.owner, inputs, None, offset + index, is_large, lag)
             for index, inputs in enumerate(streams)
         )
 
@@ -214,6 +218,7 @@ class InputFetcher:
         unannounced_bytes_max: int | None,
         node_offset: int = 0,
         is_large: bool = False,
+        lag: RangeLag | None = None,
     ) -> Sequence[InputEstimate]:
         """Stage `inputs` from any replica, or return the estimates that it sends instead."""
         execution, transport = self.execution, self._resources.transport
@@ -239,7 +244,7 @@ class InputFetcher:
             owner,
             request,
             lambda request: pull_from_owner(
-                self._resources, nodes, partial(pull_from_node, request), node_offset
+                self._resources, nodes, partial(pull_from_node, request), node_offset, lag=lag
             ),
         )
         for item, part in zip(inputs, stream.parts, strict=False):

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import NoReturn, TypeVar
 
 from consentry.consent.resources.data import EngineResources
+from consentry.escrow.fetch.range_lag import RangeLag
 from consentry.escrow.fetch.stream_race import StreamRace
 from consentry.escrow.waits import is_quota_error
 from consentry.model.errors import OverloadedError, UnavailableError
@@ -38,6 +39,7 @@ async def pull_from_replicas(
     offset: int = 0,
     *,
     is_spooled: bool = False,
+    lag: RangeLag | None = None,
     stall_timeout_seconds: float = _TOTAL_STALL_SECONDS_MAX,
 ) -> ResultT:
     """Call `pull` with the healthy one of `nodes` at `offset`, and with the next on each stall.
@@ -48,6 +50,7 @@ async def pull_from_replicas(
 
     With `is_spooled`, the first of `nodes` has the rows ready, and any other would have to scan a
     whole part range. It is then always asked first, and a late ping does not count against it.
+    With `lag`, the second node also starts if the first is degraded.
     Of several running pulls, `StreamRace` keeps the one that is ahead.
     """
     transport, member = resources.transport, nodes[0].member
@@ -64,19 +67,30 @@ async def pull_from_replicas(
             )
         running_nodes.add(node)
         try:
-            return await race.pull_stream(node)
+            result = await race.pull_stream(node)
         except BaseException:
             stalls[node].set()
             raise
         finally:
             running_nodes.discard(node)
+        if lag is not None:
+            lag.record_completion(stalls[node].staged_bytes)
+        return result
 
     def describe_delay(node: NodeId) -> str:
         if stalls[node].is_set():
             return "stalls"
+        if stalls[node].is_degraded:
+            return "is degraded"
         return "is silent" if transport.is_silent(node) else "is impaired"
 
     async def wait_until_stalled(node: NodeId) -> None:
+        if lag is not None and node == ranked[0]:
+            await wait_for_first([stalls[node].wait(), lag.wait_until_degraded(node, stalls[node])])
+            if not stalls[node].is_set():
+                stalls[node].is_degraded = True
+                has_stalled.set()  # Only starts `watch_member`, since this watch ends here
+                return
         await stalls[node].wait()
         has_stalled.set()
         stalled_count = sum(stalls[item].is_set() for item in running_nodes)

@@ -58,7 +58,8 @@ class StreamRace(Generic[ResultT]):
             node
             for node in self._pulls
             if statuses[node].staged_bytes
-            and not (statuses[node].is_set() or self._is_suspected(node))
+            and not (statuses[node].is_set() or statuses[node].is_degraded)
+            and not self._is_suspected(node)
         )
         return max(nodes, key=lambda node: statuses[node].staged_bytes, default=None)
 

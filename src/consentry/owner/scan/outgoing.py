@@ -23,6 +23,7 @@ from consentry.model.part_files import CorruptPartError
 from consentry.owner.scan.bucket_spools import BucketSpools
 from consentry.owner.scan.scanners import Scanners
 from consentry.owner.scan.transfer import Link, LinkWriter, Transfer
+from consentry.owner.slow_streams import SlowStreamChecker
 from consentry.runtime.priority import Priority
 from consentry.runtime.tasks import wait_for_first
 from consentry.streams.sockets import (
@@ -179,12 +180,17 @@ class Stream:
 
 class StreamServer:
     def __init__(
-        self, config: EngineConfig, scanners: Scanners, create_worker: WorkerFactory
+        self,
+        config: EngineConfig,
+        scanners: Scanners,
+        create_worker: WorkerFactory,
+        get_workers: Callable[[], list[Worker]],
     ) -> None:
         self.handler: StreamHandler | None = None
         self.scanners = scanners
         self.spools = BucketSpools(scanners)
         self.link = Link()
+        self.slow_streams = SlowStreamChecker(get_workers, self._is_serving)
         # A sender only encrypts, at about 5 Gbit/s.
         self.senders = SharedPool(create_worker, 1, _STREAM_COUNT_MAX)
         self._config = config
@@ -214,6 +220,11 @@ class StreamServer:
         for connection in self._connections.values():
             if connection.peer is None or connection.peer.member in members:
                 reset_connection(connection.tcp_socket)
+
+    def _is_serving(self) -> bool:
+        pools = (self.scanners.pool, self.scanners.small_table_pool)
+        queues = (self.link.slots, self.scanners.bulk_slots, *(pool.slots for pool in pools))
+        return any(slots.used_weight for slots in queues)
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
         task = asyncio.create_task(coroutine)
@@ -313,7 +324,8 @@ class StreamServer:
             if self._stream_count > _STREAM_COUNT_MAX:
                 raise OverloadedError(f"the node is sending {_STREAM_COUNT_MAX} streams")
             if self.handler is not None:
-                await self.handler(stream, request)
+                with self.slow_streams.track_stream(stream.peer):
+                    await self.handler(stream, request)
         except ConsentryError as handler_error:
             error = handler_error
         except Exception:
