@@ -49,6 +49,6 @@ Wrong guess: that the tolerated lag alone keeps equal nodes from exchanging task
 
 ## Limits
 
-- An offloaded output crosses a link twice, and the slow node still sends its whole range. That helps a slow CPU, and not a slow link.
+- An offloaded output crosses a link twice, and the slow node still sends its whole range. That helps a slow CPU, and not a slow link, whose range is [requested again](lagging-part-ranges.md).
 - Estimates, tasks below a sixteenth of the usual cost, and tasks with over 1 MiB of join keys stay where they are. So does a task that has started.
 - An idle node gets tasks even if it is the slow one.
