@@ -216,6 +216,28 @@ def test_removed_rule_is_detected(prepare_request, function_name, old, new, tmp_
         pause_at_each_step(prepare_request, tmp_path)
 
 
+@pytest.fixture
+def delayed_intents(monkeypatch):
+    """Otherwise the intent is stored before `decide_checks` ends, whose token check suffices."""
+    store_intent = Intents.store_intent
+
+    async def store_after_delay(self, token_id, write):
+        await asyncio.sleep(1)
+        return await store_intent(self, token_id, write)
+
+    monkeypatch.setattr(Intents, "store_intent", store_after_delay)
+
+
+def test_no_write_with_a_slow_intent_follows_the_revocation(delayed_intents, tmp_path):
+    pause_at_each_step(prepare_policy, tmp_path)
+
+
+def test_removed_token_check_after_a_slow_intent_is_detected(delayed_intents, tmp_path):
+    edit = Edit("ledger.intents:Intents.open_intent", "await check_token() if not", "if not")
+    with apply_mutation([edit]), pytest.raises(AssertionError, match="followed the revocation"):
+        pause_at_each_step(prepare_policy, tmp_path)
+
+
 @pytest.mark.parametrize("prepare_request", [prepare_approval, prepare_hold_end])
 @pytest.mark.parametrize("valid_check_count", range(4))
 def test_request_whose_token_expires_has_all_effects_or_none(prepare_request, valid_check_count):
