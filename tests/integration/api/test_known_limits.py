@@ -80,6 +80,34 @@ def test_resumed_download_of_a_tokenized_result_reads_only_its_end(alliance):
     assert wait_until(list_delivered_bytes)[-1] < byte_count / 2
 
 
+def test_download_that_exceeds_the_budget_is_not_logged_as_a_delivery(alliance):
+    run = finish_run(alliance, create_contract(400_001, escrows=["bank_02"]))
+    profile = alliance.connect("bank_01").profile
+    context = ssl.create_default_context(cadata=profile.ca_certificate)
+    address, headers = (
+        urlsplit(profile.urls[0]).netloc,
+        {"Authorization": f"Bearer {profile.token}"},
+    )
+    with ExitStack() as stack:
+        connections = [
+            http.client.HTTPSConnection(address, timeout=60, context=context) for _ in range(60)
+        ]
+        for connection in connections:
+            stack.enter_context(closing(connection)).connect()
+        for connection in connections:
+            connection.request("GET", f"/v1/runs/{run.run_id}/result", headers=headers)
+        responses = [stack.enter_context(item.getresponse()) for item in connections]
+    statuses = [response.status for response in responses]
+    assert set(statuses) == {200, 429}
+    auditor = alliance.connect("bank_02", "auditor")
+
+    def count_deliveries():
+        return len(list(auditor.iter_audit_records(kind="delivery", contract_id=run.contract_id)))
+
+    wait_until(lambda: count_deliveries() >= statuses.count(200))
+    assert count_deliveries() == statuses.count(200)
+
+
 def test_buffers_of_stalled_downloads_fit_the_memory_budget(alliance):
     """Each open download holds at least one chunk."""
     run, profile = (

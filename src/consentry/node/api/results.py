@@ -2,7 +2,8 @@
 
 import asyncio
 import time
-from contextlib import ExitStack
+from collections.abc import Callable
+from contextlib import AsyncExitStack
 from functools import partial
 from typing import Annotated
 
@@ -70,18 +71,17 @@ async def fetch_result(
         )
     connection = call.request.protocol
     assert isinstance(connection, ClientConnection)
-    call.downloads.check_capacity(call.user.name)  # Before any permit is taken
     fetch_id = fetch_id or call.context.environment.create_id()
-    fetch, started_at = await _open_fetch(call, connection, run_id, fetch_id, wait_seconds, offset)
-    connection.add_fetch(fetch)
     headers = {**_RESULT_HEADERS, FETCH_ID_HEADER: fetch_id}
-    with ExitStack() as stack:
+    async with AsyncExitStack() as stack:
+        fetch, started_at, record_chunk = await _open_fetch(
+            call, stack, connection, run_id, fetch_id, wait_seconds, offset
+        )
+        connection.add_fetch(fetch)
         try:
             await call.outcome.check_token()  # Obtaining the permits may have taken any time.
             chunk = await fetch.read_chunk()
-            admission = call.downloads.admit_download(call.user.name, fetch.has_relayed_all)
-            record_chunk = stack.enter_context(admission)
-            record_chunk(len(chunk))
+            record_chunk(len(chunk), fetch.has_relayed_all)
             if lease:
                 grant = call.context.services.leases.create_lease(fetch, received_at)
                 headers[LEASE_ID_HEADER] = grant.lease_id
@@ -98,7 +98,7 @@ async def fetch_result(
                 call.metrics.record_result_bytes(len(chunk))
                 await _check_api_token(call)
                 chunk = await fetch.read_chunk()
-                record_chunk(len(chunk))
+                record_chunk(len(chunk), fetch.has_relayed_all)
             await response.write_eof()
             call.metrics.record_delivery(time.monotonic() - started_at)
             connection.close_when_received(fetch)
@@ -133,25 +133,29 @@ async def _check_api_token(call: Call) -> None:
 
 async def _open_fetch(
     call: Call,
+    stack: AsyncExitStack,
     connection: ClientConnection,
     run_id: str,
     fetch_id: str,
     wait_seconds: float,
     offset: int,
-) -> tuple[Fetch, float]:
-    """Return the fetch, and the time at which its wait for the run ended."""
+) -> tuple[Fetch, float, Callable[[int, bool], None]]:
+    """Return the fetch, the time at which its wait for the run ended, and the function that
+    `admit_download` yields. `stack` holds that admission, which the wait for the run does not."""
     services, proxy = call.context.services, _find_trusted_proxy(call)
 
-    async def open_as(user: User) -> tuple[Fetch, float]:
+    async def open_as(user: User) -> tuple[Fetch, float, Callable[[int, bool], None]]:
         started_at = time.monotonic()
+        record_chunk = await stack.enter_async_context(call.downloads.admit_download(user.name))
         fetch = await services.deliveries.open_fetch(
             user, run_id, fetch_id, connection.reset, proxy, offset
         )
-        return fetch, started_at
+        return fetch, started_at, record_chunk
 
     try:
         return await open_as(call.user)
     except ConflictError:
+        await stack.aclose()
         await services.deliveries.wait_for_result(call.user, run_id, wait_seconds)
     if not connection.is_open:
         raise UnavailableError("the client has closed the connection")
