@@ -19,8 +19,10 @@ A bound of exactly `memory_bytes` would restart the tasks of an ordinary staged 
 Functions have no such excess, and together get `memory_bytes`. Under 5/4 alone, three functions could still have exceeded the machine above, by calculation.
 
 - The first 128 MiB of each worker are not counted. A new one has about 60 MiB, which it shares with the fork server.
-- Idle workers are killed first. The oldest large job is never stopped, so every job finishes or reaches its time limit.
-- A job that has run for 30 s yields to an analyst who has no other large job. Otherwise endless jobs would block that analyst.
+- Idle workers are killed first. Then the newest large job is stopped, then the newest scan, and last a scan that has sent rows.
+- A job that has run for 30 s yields to an analyst who has no other large job. Otherwise endless jobs would block that analyst, and at first
+  [the oldest did](bugs/oldest_job_blocks_other_analysts.md). A job of any age yields to a scan that has sent rows, which would leave again.
+- A job that has yielded may run twice as long the next time, and counts as older than all that started since. So every job finishes or reaches its time limit.
 - A stopped job keeps its inputs and its slot. It restarts when twice its growth fits, or after 30 s.
 
 ## Measurements

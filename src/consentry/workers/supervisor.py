@@ -60,6 +60,7 @@ class Activity:
     files: Collection[io.FileIO] = ()
     result_file: io.FileIO | None = None
     get_staged_bytes: Callable[[], int] = int
+    has_sent_rows: Callable[[], bool] = bool
 
 
 @dataclass(slots=True)
@@ -100,15 +101,21 @@ class Supervisor:
                 yield
             return
         self._demote_competitors(activity.requester)
-        usage = self._memory.add_worker(worker, activity.requester, activity.job)
+        usage = self._memory.add_worker(
+            worker, activity.requester, activity.job, activity.has_sent_rows
+        )
+        is_restarting = False
         try:
             async with self._enforce_limits(activity):
                 yield
         except _MemoryShortageError:
             await self._memory.wait_for_memory(usage)
+            is_restarting = True
             raise PreemptedError("other jobs and scans occupy the node's memory") from None
         finally:
             self._memory.remove_worker(worker)
+            if not is_restarting:
+                self._memory.record_completion(usage)
 
     @asynccontextmanager
     async def _enforce_limits(self, activity: Activity) -> AsyncIterator[None]:

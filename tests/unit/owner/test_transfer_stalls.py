@@ -11,6 +11,7 @@ import pytest
 from consentry.owner.scan import transfer
 from consentry.owner.scan.offloading import Offloader
 from consentry.owner.scan.tasks import ScanTask
+from consentry.runtime.preemption import PreemptedError
 from consentry.runtime.priority import Priority
 from consentry.workers.interface import BucketHash
 
@@ -66,10 +67,24 @@ def test_later_tasks_return_the_scanners_that_the_first_one_needs(send_rows):
     assert send_rows(read_segments) == [0, 1, 2]
 
 
+def test_preempted_task_restarts_without_the_later_tasks(send_rows):
+    started_indexes = []
+
+    async def read_segments(task, _, consume, **options):
+        started_indexes.append(task.input_index)
+        if len(started_indexes) == 1:
+            await asyncio.sleep(0)
+            raise PreemptedError("other jobs and scans occupy the node's memory")
+        await consume(create_output(), False)
+
+    assert send_rows(read_segments) == [0, 1, 2]
+    assert started_indexes == [0, 1, 2, 0]
+
+
 def test_bulk_stream_without_output_moves_to_the_other_scanners(send_rows, monkeypatch):
     monkeypatch.setattr(transfer, "_STARVATION_SECONDS", 0.02)
 
-    async def read_segments(task, _, consume, *, is_bulk, is_compressed):
+    async def read_segments(task, _, consume, *, is_bulk, **options):
         if is_bulk:
             await asyncio.Event().wait()
         await consume(create_output(), False)
@@ -80,7 +95,7 @@ def test_bulk_stream_without_output_moves_to_the_other_scanners(send_rows, monke
 def test_bulk_stream_that_waits_behind_others_stays_with_the_bulk_scanners(send_rows, monkeypatch):
     monkeypatch.setattr(transfer, "_STARVATION_SECONDS", 0.02)
 
-    async def read_segments(task, _, consume, *, is_bulk, is_compressed):
+    async def read_segments(task, _, consume, *, is_bulk, **options):
         assert is_bulk
         await asyncio.sleep(0.1)
         await consume(create_output(), False)
@@ -94,7 +109,7 @@ def test_small_input_of_stages_is_bulk_only_in_a_large_run(
 ):
     monkeypatch.setattr(SCAN, "bucket_hash", BucketHash("0", bucket_count, ""))
 
-    async def read_segments(task, _, consume, *, is_bulk, is_compressed):
+    async def read_segments(task, _, consume, *, is_bulk, **options):
         assert is_bulk == expected
         await consume(create_output(), False)
 

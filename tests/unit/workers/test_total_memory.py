@@ -38,13 +38,18 @@ class StubNode:
     def __init__(self, memory_mib=MEMORY_MIB):
         limits = {"job_disk_bytes": 1 << 40, "job_timeout_seconds": 3600}
         self.supervisor = Supervisor(SimpleNamespace(memory_bytes=memory_mib * MIB, **limits))
-        self.workers, self.peak_mib = [], 0
+        self.workers, self.requesters, self.peak_mib = [], [], 0
 
-    async def run_job(self, requester, mib, seconds, role="compute", job=None):
+    async def run_job(self, requester, mib, seconds, role="compute", job=None, has_sent_rows=bool):
         async def run_once():
             self.workers.append(worker := StubWorker(role))
+            self.requesters.append(requester)
             activity = Activity(
-                requester=requester, worker=worker, job=job, memory_bytes_max=1 << 40
+                requester=requester,
+                worker=worker,
+                job=job,
+                memory_bytes_max=1 << 40,
+                has_sent_rows=has_sent_rows,
             )
             async with self.supervisor.supervise(activity):
                 while worker.mib < mib:
@@ -117,6 +122,52 @@ def test_endless_jobs_that_hold_all_memory_do_not_block_another_analyst():
         await asyncio.wait(jobs)
 
     SimulatedLoop().run(run_scenario())
+
+
+def run_beside_oldest_job(node, oldest_seconds, run_others):
+    async def run_scenario():
+        oldest = asyncio.create_task(node.run_job("bank/a", 4000, oldest_seconds, "function"))
+        await asyncio.sleep(15)
+        await run_others(oldest)
+        oldest.cancel()
+        await asyncio.wait([oldest])
+
+    SimulatedLoop().run(run_scenario())
+
+
+@pytest.mark.parametrize("role", ["compute", "scanner"])
+def test_oldest_job_does_not_block_another_analyst(role):
+    async def run_others(_):
+        async with asyncio.timeout(60):
+            await node.run_job("bank/b", 2048, 5, role)
+
+    run_beside_oldest_job(node := StubNode(), 3000, run_others)
+    assert node.peak_mib <= 1.25 * MEMORY_MIB + 2 * STEP_MIB
+
+
+@pytest.mark.parametrize("has_sent_rows", [False, True])
+def test_long_job_finishes_while_other_analysts_keep_arriving(has_sent_rows):
+    async def run_others(oldest):
+        async with asyncio.timeout(1000):
+            while not oldest.done():
+                await node.run_job("bank/b", 2048, 5, "scanner", None, lambda: has_sent_rows)
+        oldest.result()
+
+    run_beside_oldest_job(node := StubNode(), 150, run_others)
+
+
+def test_job_is_stopped_instead_of_a_scan_that_has_sent_rows():
+    async def run_others(_):
+        await node.run_job("bank/b", 2048, 5, "scanner", None, lambda: True)
+
+    run_beside_oldest_job(node := StubNode(), 3000, run_others)
+    assert [worker.role for worker in node.workers].count("scanner") == 1
+
+
+def test_older_scan_is_stopped_instead_of_one_that_has_sent_rows():
+    node, scan = StubNode(), ("bank/a", 2048, 5, "scanner", None)
+    run_jobs(node, scan, scan, ("bank/b", *scan[1:], lambda: True))
+    assert node.requesters.count("bank/b") == 1
 
 
 def test_default_limits_fit_the_machine(monkeypatch):

@@ -143,6 +143,7 @@ class Scanners:
         is_bulk: bool,
         is_compressed: bool,
         is_local: bool = False,
+        has_sent_rows: Callable[[], bool] = bool,
     ) -> None:
         """Pass the output of `task` to `consume`. Only a very large one keeps its worker waiting,
         which the second argument of `consume` states. Unless `is_local`, a replica may compute it.
@@ -157,7 +158,9 @@ class Scanners:
                 task, priority, pool.slots, is_bulk=is_bulk, is_local=is_local
             ) as offer:
                 with offer.exit_on_assignment():
-                    async with self._acquire_worker(pool, priority, task.cost) as worker:
+                    async with self._acquire_worker(
+                        pool, priority, task.cost, has_sent_rows
+                    ) as worker:
                         offer.withdraw()
                         if not self.cache.is_available(key, is_bulk):
                             output = await self._start_task(
@@ -237,7 +240,11 @@ class Scanners:
 
     @contextlib.asynccontextmanager
     async def _acquire_worker(
-        self, pool: ExclusivePool, priority: Priority, cost: float = 0
+        self,
+        pool: ExclusivePool,
+        priority: Priority,
+        cost: float = 0,
+        has_sent_rows: Callable[[], bool] = bool,
     ) -> AsyncIterator[Worker]:
         """`cost` is that of the call, in bytes filtered."""
         cpu_seconds = min(cost / _COST_PER_CPU_SECOND, _EXPECTED_CPU_SECONDS_MAX)
@@ -249,6 +256,7 @@ class Scanners:
                 requester=priority.requester,
                 worker=worker,
                 memory_bytes_max=self._config.scanner_memory_bytes,
+                has_sent_rows=has_sent_rows,
             )
             try:
                 async with self._supervisor.supervise(activity):

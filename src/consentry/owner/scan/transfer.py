@@ -191,13 +191,19 @@ class Transfer:
                 running.has_written = True
                 await self._writer.write_file(task.input_index, data)
 
-        await self._scanners.read_segments(
-            task,
-            self._ranks.scan_priority,
-            write_output,
-            is_bulk=(self._is_bulk or task.is_bulk) and not self._is_starved,
-            is_compressed=self._is_compressed,
-        )
+        while True:
+            try:
+                return await self._scanners.read_segments(
+                    task,
+                    self._ranks.scan_priority,
+                    write_output,
+                    is_bulk=(self._is_bulk or task.is_bulk) and not self._is_starved,
+                    is_compressed=self._is_compressed,
+                    has_sent_rows=lambda: running.has_written,
+                )
+            except PreemptedError:
+                if running.has_output:  # `_repeat_first_task` also discards the later tasks' work.
+                    raise
 
     def _record_output(self, running: _RunningTask, data: SegmentFile) -> None:
         """Replace the task's estimate with its size. That demotes a stream that outgrows it."""
