@@ -154,8 +154,11 @@ class StubNode:
         self.loop = uvloop.new_event_loop()
         self._thread = threading.Thread(target=self.loop.run_forever, daemon=True)
         self._thread.start()
-        with socket.create_server(("127.0.0.1", 0)) as listener:
-            self.port = listener.getsockname()[1]
+        # A bound socket with SO_REUSEADDR reserves the port, and lets one listener share it.
+        reservation = socket.socket()
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        self.port = reservation.getsockname()[1]
         self.url = f"https://127.0.0.1:{self.port}"
         keys = (NodeKey(index, b""),)
         document = MemberInfo("bank_01", "", b"", (), keys=keys)
@@ -198,7 +201,8 @@ class StubNode:
             ),
         )
         context.upgrades = Upgrades(context.environment, context.transport, self.ledger)
-        self._server = self.run(start_api(context))
+        with reservation:
+            self._server = self.run(start_api(context))
 
     def run(self, coroutine):
         return asyncio.run_coroutine_threadsafe(coroutine, self.loop).result(20)
