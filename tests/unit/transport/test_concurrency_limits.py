@@ -59,7 +59,7 @@ EXEMPTIONS = {
         PreviewDecision PreviewReuse
     """,
     "mostly waits for an event, and ends before its caller's timeout": """
-        ListContractRuns WaitForRun
+        CheckSlowStream ListContractRuns WaitForRun
     """,
 }
 
