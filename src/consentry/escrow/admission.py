@@ -7,7 +7,7 @@ See journal/placement.md and journal/admission.md.
 import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from consentry.escrow.stream_slots import StreamSlots
 from consentry.runtime.priority import Priority, PrioritySemaphore
@@ -33,6 +33,7 @@ _SLOT_BYTES_MIN = 128 << 20
 _LONG_JOB_SECONDS = 5.0
 # Once every holder of memory has run for this long, one job of another requester joins them.
 _STALLED_MEMORY_SECONDS = 2 * _LONG_JOB_SECONDS
+_STALLED_QUEUE_SECONDS = _STALLED_MEMORY_SECONDS  # The same for `disk` and `stages`
 _STALL_CHECK_INTERVAL_SECONDS = 1.0
 
 
@@ -45,6 +46,14 @@ class EscrowLimits:
     retained_bytes: int = RETAINED_BYTES
     thread_count: int = 1
     descriptor_count: int = 65536
+
+
+@dataclass
+class _Overflow:
+    """The runs that a stalled queue has admitted beyond its capacity, by at most as much again."""
+
+    admitted_at: float = 0.0  # Of the queue's latest run, whether in `weights` or not
+    weights: dict["Reservation", int] = field(default_factory=dict)
 
 
 def format_requester(contract: Contract) -> str:
@@ -92,7 +101,7 @@ class Reservation:
         self._release(admission.disk)
         if staged_bytes <= _UNCOUNTED_BYTES_MAX:
             self._release_attempt()
-        await self._acquire(admission.stages, weight, "admission_queue")
+        await self._acquire_with_overflow(admission.stages, weight, "admission_queue")
         enter_phase("transfer")
 
     def has_disk_share(self) -> bool:
@@ -123,7 +132,7 @@ class Reservation:
             if staged_bytes <= _UNCOUNTED_BYTES_MAX:
                 self._release_attempt()
             if weight > self._weights.get(admission.disk, 0):
-                await self._acquire(admission.disk, weight, "disk_queue")
+                await self._acquire_with_overflow(admission.disk, weight, "disk_queue")
                 enter_phase("transfer")
                 self.record_staged_bytes(self._staged_bytes)
             self._release_attempt()
@@ -158,7 +167,7 @@ class Reservation:
         """Return every share. The reservation can be used again."""
         self._admission.memory_grants.pop(self, None)
         self._admission.memory_holders.pop(self, None)
-        for queue in list(self._weights):
+        for queue in [*self._weights, *self._admission.overflows]:
             self._release(queue)
         self.record_staged_bytes(0)
 
@@ -192,11 +201,40 @@ class Reservation:
         await queue.acquire(self._priority, weight, self._weights.pop(queue, 0))
         self._weights[queue] = weight
 
+    async def _acquire_with_overflow(
+        self, queue: PrioritySemaphore, weight: int, phase: Phase
+    ) -> None:
+        overflow = self._admission.overflows[queue]
+        stall_check = asyncio.create_task(self._admit_when_stalled(queue, weight))
+        try:
+            await self._acquire(queue, weight, phase)
+        finally:
+            stall_check.cancel()
+        overflow.admitted_at = asyncio.get_running_loop().time()
+
+    async def _admit_when_stalled(self, queue: PrioritySemaphore, weight: int) -> None:
+        """A holder cannot be preempted, since its owners would release their rows again."""
+        overflow, loop = self._admission.overflows[queue], asyncio.get_running_loop()
+        while queue.has_waiter(self._priority):
+            is_stalled = loop.time() - overflow.admitted_at >= _STALLED_QUEUE_SECONDS
+            is_eligible = is_stalled and not queue.get_share(self._priority.requester)
+            # A run raises its disk share with each owner's estimate.
+            weights = overflow.weights | {self: weight}
+            if (is_eligible or self in overflow.weights) and sum(
+                weights.values()
+            ) <= queue.capacity:
+                overflow.weights, overflow.admitted_at = weights, loop.time()
+                queue.force_admission(self._priority)
+                return
+            await asyncio.sleep(_STALL_CHECK_INTERVAL_SECONDS)
+
     def _release_attempt(self) -> None:
         self._release(self._admission.attempts)
         self._release(self._admission.spare_attempts)
 
     def _release(self, queue: PrioritySemaphore) -> None:
+        if overflow := self._admission.overflows.get(queue):
+            overflow.weights.pop(self, None)
         if queue in self._weights:
             queue.release(self._priority, self._weights.pop(queue))
 
@@ -227,6 +265,7 @@ class Admission:
         self.disk_share_max = disk_bytes // 2
         # Of the runs that this node coordinates, in their bytes on all nodes
         self.stages = PrioritySemaphore(disk_bytes, exempt_count=_STAGED_RUN_EXEMPT_COUNT)
+        self.overflows = {self.disk: _Overflow(), self.stages: _Overflow()}
         self.descriptor_count = limits.descriptor_count
         self.streams = StreamSlots()
         self.memory = PrioritySemaphore(self.large_bytes)

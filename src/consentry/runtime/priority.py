@@ -223,6 +223,18 @@ class PrioritySemaphore:
         if not self.waiter_count:
             self._last_turns.clear()
 
+    def get_share(self, requester: str) -> int:
+        return self._shares[requester]
+
+    def force_admission(self, priority: Priority) -> None:
+        """Admit the waiters of `priority` beyond the capacity."""
+        for waiter, queue in list(priority.waiters.items()):
+            if queue is self._queue and not waiter.admitted.done():
+                queue.remove_waiter(waiter)
+                self._shares[priority.requester] += waiter.weight
+                waiter.admitted.set_result(None)
+        self.release(Priority(), 0)
+
     def set_capacity(self, capacity: int) -> None:
         """Holders keep their shares if `capacity` is lower."""
         previous_capacity, self.capacity = self.capacity, capacity
