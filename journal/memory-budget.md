@@ -38,6 +38,20 @@ Each job is a median of 100 million values, and all were delivered. Memory is th
 
 The reference benchmark's `wave` (40 analyses) and `join` passes restarted no worker, at scale 0.02 on five nodes with 1 GiB, 8 threads and `job_count` 2.
 
+## Delaying scans instead of stopping them
+
+On 40 hosts, one wave stopped 46 bulk scanners of the largest owner, which had 0.6 to 1.8 GB each. `bench/alternatives/bulk_scan_admission.patch` starts a bulk scan
+only if the mean peak of the last 16 fits beside the measured use. It was run in simulated time: 200 tasks on 8 scanners within 5 GiB, with a core for each.
+
+| Task, MiB | Restarts, without and with | Seconds, without and with |
+|---|---|---|
+| 600 to 1,800 | 322, 106 | 314, 344 |
+| 400 to 1,000 | 42, 29 | 147, 153 |
+| 200 to 1,200 | 82, 37 | 159, 168 |
+
+Counting a new scan with that peak for 2 or 4 s instead of 1 s saved more restarts, and took longer still. It can gain only where cores are scarce, which this model omits.
+A local load on real nodes restarted too few scans to decide (3 and 2), so it is not in the product.
+
 ## Limits
 
 A worker can exceed the bound by what it allocates in 50 ms. The oldest job's workers are bounded only by their own limits, so a function and the worker that
