@@ -4,8 +4,15 @@ import pytest
 
 from bench.emulated_network import NetworkOptions
 from bench.link import LinkBenchmark, LinkScenario
+from tests.support.namespaces import run_in_new_process
 
 QUEUE_MILLISECONDS = 300
+
+
+def measure_link(directory, scenario, options):
+    with LinkBenchmark(directory, scenario, options) as benchmark:
+        benchmark.start_nodes()
+        return benchmark.measure_load()
 
 
 def test_streams_fill_a_slow_link_without_filling_its_queue(tmp_path):
@@ -21,12 +28,9 @@ def test_streams_fill_a_slow_link_without_filling_its_queue(tmp_path):
     )
     options = NetworkOptions(queue_seconds=QUEUE_MILLISECONDS / 1000)
     try:
-        benchmark = LinkBenchmark(tmp_path, scenario, options)
-    except (PermissionError, FileNotFoundError) as error:
-        pytest.skip(f"needs network namespaces, TUN devices and the ip command: {error}")
-    with benchmark:
-        benchmark.start_nodes()
-        report = benchmark.measure_load()
+        report = run_in_new_process(measure_link, tmp_path, scenario, options)
+    except (PermissionError, FileNotFoundError):
+        pytest.skip("network namespaces or TUN devices are not permitted")
     assert report["utilization"][0] > 0.6, report
     assert report["queue_p50_p99_ms"][0] < QUEUE_MILLISECONDS / 2, report
     assert report["loaded"]["small"][0] < report["loaded"]["large"][0] / 3, report
