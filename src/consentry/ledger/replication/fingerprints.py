@@ -22,7 +22,7 @@ class RecentFingerprints:
         self._log: list[int] = []
         self._segment_end_times: deque[float] = deque()
         self.merged: set[int] = set()  # Of stored records
-        self._superseded: set[int] = set()  # Of records that lost a conflict
+        self._superseded: deque[tuple[float, int]] = deque()  # When each record lost a conflict
 
     def append(self, fingerprint: int) -> None:
         """Add the record with the next log sequence."""
@@ -32,10 +32,13 @@ class RecentFingerprints:
             self._drop_old_segments()
 
     def add_superseded(self, fingerprint: int) -> None:
-        if len(self._superseded) == _SEGMENT_SIZE:
-            self.merged -= self._superseded
-            self._superseded.clear()
-        self._superseded.add(fingerprint)
+        """Add a record that is not stored here, but may be in the log of a peer."""
+        now, items = asyncio.get_running_loop().time(), self._superseded
+        while items and (
+            now - items[0][0] > RETENTION_SECONDS or len(items) >= FINGERPRINT_COUNT_MAX
+        ):
+            self.merged.discard(items.popleft()[1])
+        items.append((now, fingerprint))
         self.merged.add(fingerprint)
 
     def list_range(self, start_sequence: int, end_sequence: int) -> list[int]:
