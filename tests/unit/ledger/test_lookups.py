@@ -84,3 +84,21 @@ def test_no_key_is_missed_while_the_filter_grows(tmp_path, monkeypatch):
     monkeypatch.setattr(key_filter, "_WORD_COUNT_MIN", 4)
     monkeypatch.setattr(key_filter, "_PAGE_SIZE", 16)
     run_with_store(tmp_path / "ledger.db", write_records)
+
+
+@pytest.mark.parametrize(("value_bytes", "is_cached"), [(4000, True), (20_000, False)])
+def test_repeated_reads_are_cached_up_to_a_byte_limit(tmp_path, value_bytes, is_cached):
+    keys = draw_keys(random.Random(0), 2000)
+
+    async def write_records(store):
+        values = [bytes(value_bytes)] * 300
+        store.store_records([Record(*item, 0.0) for item in zip(keys, values, strict=False)])
+
+    async def count_statements(store):
+        store.get_records(keys)
+        with mock.patch.object(store.commits, "_connection", wraps=store.commits._connection) as db:
+            assert len(store.get_records(keys)) == 300
+        assert (db.execute.call_count == 0) == is_cached
+
+    run_with_store(tmp_path / "ledger.db", write_records)
+    run_with_store(tmp_path / "ledger.db", count_statements)

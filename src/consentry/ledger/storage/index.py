@@ -42,8 +42,10 @@ from consentry.ledger.storage.schema import (
 )
 from consentry.model.errors import UnavailableError
 
-CACHE_SIZE_MAX = 1024
-_CACHED_RECORD_COUNT_MAX = 64
+# For the attempts that a busy owner serves at once. See journal/busy-owner-cpu.md.
+CACHE_SIZE_MAX = 8192
+_CACHED_RECORD_COUNT_MAX = 1024
+_CACHED_TOTAL_BYTES_MAX = 4 << 20
 _CACHED_VALUE_BYTES_MAX = 64 << 10
 _LOOKUP_SIZE_MAX = 32
 _LAST_ENTRY_STATEMENT = (
@@ -123,6 +125,7 @@ class RecordIndex:
         self.cached_entries: dict[str, Entry | None] = {}
         self._last_entries: dict[str, Entry | None] = {}
         self._cached_records: dict[int, Record] = {}  # By sequence, of rows in SQLite
+        self._cached_bytes = 0  # Of their values
         self._open_cache = OpenCache()
         self._key_filter = KeyFilter(commits)
         sequences = [row[0] for row in self._pending_rows.values()]
@@ -190,8 +193,12 @@ class RecordIndex:
     def clear_caches(self) -> None:
         self.cached_entries.clear()
         self._last_entries.clear()
-        self._cached_records.clear()
+        self._clear_cached_records()
         self._open_cache.clear()
+
+    def _clear_cached_records(self) -> None:
+        self._cached_records.clear()
+        self._cached_bytes = 0
 
     def insert_record(self, record: Record, checksum: int) -> Entry:
         """Insert or replace `record`."""
@@ -430,10 +437,14 @@ class RecordIndex:
             return record
         if (record := self._cached_records.get(entry.sequence)) is None:
             record = self._read_record(entry)
-            if len(self._cached_records) == _CACHED_RECORD_COUNT_MAX:
-                self._cached_records.clear()
+            if (
+                len(self._cached_records) == _CACHED_RECORD_COUNT_MAX
+                or self._cached_bytes >= _CACHED_TOTAL_BYTES_MAX
+            ):
+                self._clear_cached_records()
             if len(record.value) <= _CACHED_VALUE_BYTES_MAX:
                 self._cached_records[entry.sequence] = record
+                self._cached_bytes += len(record.value)
         self._open_cache.add_record(entry, record)
         return record
 
