@@ -26,6 +26,8 @@ _BODY_BYTES_MAX = 64 << 20
 _DESCRIPTORS_PER_SEND = 250  # The kernel's limit is 253
 _DESCRIPTOR_COUNT_MAX = 8192
 _READ_BYTES = 1 << 16
+# Per iteration of the event loop. A read ends at each message that has descriptors.
+_READ_COUNT_MAX = 64
 _ANCILLARY_BYTES = socket.CMSG_LEN(4 * _DESCRIPTORS_PER_SEND)
 _TRUNCATED_FLAG = int(socket.MSG_CTRUNC)
 
@@ -79,8 +81,11 @@ class Channel:
 
         def read_messages() -> None:
             try:
-                for message in self.receive():
-                    on_message(message)
+                for _ in range(_READ_COUNT_MAX):
+                    for message in self.receive():
+                        on_message(message)
+                    if self._socket.fileno() < 0:  # `on_message` has closed the channel.
+                        return
             except BlockingIOError:
                 return
             except (OSError, ValueError) as error:
