@@ -13,7 +13,7 @@ from consentry.workers.handle import WORKER_FAILURE_COUNT_MAX, WorkerFailedError
 from consentry.workers.pools import ExclusivePool, WorkerFactory
 
 _WORKERS_PER_LANE = 2
-# Of a requester's earlier calls and the quick lane's waiters. A call behind that many is batched.
+# A call is batched behind this many calls of its own requester, since a batch is served in order.
 _BACKLOG_COUNT_MIN = 2
 _CALL_COUNT_MAX = 1024
 _CALL_COUNT_PER_REQUESTER_MIN = 8  # Admitted past that count, up to twice the count
@@ -54,7 +54,7 @@ class Planners:
         self.total_counts[function.partition(":")[2]] += 1
         lane, failure_count = self.quick_lane, 0
         try:
-            if own_count + lane.waiter_count >= _BACKLOG_COUNT_MIN:
+            if own_count >= _BACKLOG_COUNT_MIN:
                 with suppress(BatchAbortedError):
                     return await self.pipeline.call(priority, function, arguments, result_type)
             while failure_count < WORKER_FAILURE_COUNT_MAX:

@@ -8,6 +8,7 @@ from consentry.engine import pipeline
 from consentry.engine.planners import Planners
 from consentry.ir.plan import PlanRequest
 from consentry.model.errors import InvalidContractError
+from consentry.runtime.priority import attribute_work
 
 CALL_COUNT = 40
 SLOW_SQL = "SELECT " + ", ".join(f"{number} + 1 AS c{number}" for number in range(900))
@@ -45,6 +46,17 @@ def test_backlog_is_batched(run_scenario, single_calls):
     async def _(escrow):
         await plan_backlog(escrow.engine)
         assert len(single_calls) == 2
+
+
+def test_first_call_is_not_batched_behind_other_requesters(run_scenario, single_calls):
+    @run_scenario(owner_count=0)
+    async def _(escrow):
+        async def create_plan(index):
+            with attribute_work(f"bank_01/analyst_{index}"):
+                await escrow.engine.create_plan(PlanRequest((("sql", f"SELECT {index}"),), ()))
+
+        await asyncio.gather(*map(create_plan, range(8)))
+        assert len(single_calls) == 8
 
 
 def test_invalid_sql_fails_only_its_own_call(run_scenario, single_calls):
