@@ -1,7 +1,7 @@
 """Applies the policy's quotas to new runs. No safety property depends on them.
 
-A node admits a run by what its own replica holds. A permit or a stream then needs a reservation at
-the member's quota node. A member without quotas records and reads nothing.
+A node first checks a run against its own replica. An admission, a permit or a stream then needs a
+reservation at the member's quota node. A member without quotas records and reads nothing.
 """
 
 import asyncio
@@ -43,6 +43,7 @@ from consentry.wire.views import WaitReason
 
 _ADMISSION_TOPIC = "quota"
 _RELEASE_PREFIX = "release/"
+_PROPOSALS = "max_proposals_per_hour"
 _RELEASED_BYTES = "max_released_bytes_per_day"
 _PAGE_SIZE = 250
 _RESERVATION_WAIT_SECONDS = 1.0
@@ -53,6 +54,15 @@ _WAITING_COUNT_MAX = 10_000  # Per requester. A run that is not notified still p
 
 class RunningQuotaError(OverloadedError):
     pass
+
+
+class ReserveAdmission(Request[bool], frozen=True):
+    """To the quota node. On success, it counts the run's admission before that is stored."""
+
+    tag = "ReserveAdmission"
+    is_internal: ClassVar[bool] = True
+    run_id: str
+    limit: int
 
 
 class ReserveRunningSlot(Request[bool], frozen=True):
@@ -164,6 +174,7 @@ class Quotas:
         self._stream_closed = asyncio.Event()
 
     def start(self) -> None:
+        self._resources.transport.register(ReserveAdmission, self._handle_admission_reservation)
         self._resources.transport.register(ReserveRunningSlot, self._handle_slot_reservation)
         self._resources.transport.register(ReserveStream, self._handle_stream_reservation)
 
@@ -185,26 +196,31 @@ class Quotas:
             or await self._is_admitted_with_parent(entry)
         ):
             return None
-        now = resources.environment.get_time()
-        sums = {
-            "max_proposals_per_hour": self._proposals,
-            _RELEASED_BYTES: self._released_bytes,
-        }
         # A counted run without a local record is appended again, since its append may have failed.
         is_counted = self._proposals.has_key(requester, key)
-        for name, usage in sums.items():
-            if not is_counted and usage.get_sum(requester, now) >= quota.get_limit(name):
-                if is_scheduled(entry.contract):
-                    return "quota"
-                if await resources.ledger.read(earlier_keys):  # The local replica may lag.
-                    return None
-                raise create_quota_error(resources.member, requester, name, quota)
+        if not is_counted and (name := await self._reserve_admission(quota, requester, run_id)):
+            if is_scheduled(entry.contract):
+                return "quota"
+            if await resources.ledger.read(earlier_keys):  # The local replica may lag.
+                return None
+            raise create_quota_error(resources.member, requester, name, quota)
         byte_limit = float(quota.get_limit(_RELEASED_BYTES))
         record = resources.create_record(key, byte_limit, topic=_ADMISSION_TOPIC)
         resources.charge_records([requester], [record])
         self._observe_admission(record)  # At once, so that concurrent requests count it.
         await resources.ledger.append([record])
         return None
+
+    async def _reserve_admission(self, quota: Quota, requester: str, run_id: str) -> str | None:
+        """Return the name of the limit that excludes the run, or None if it may be admitted."""
+        now = self._resources.environment.get_time()
+        for name, usage in (_PROPOSALS, self._proposals), (_RELEASED_BYTES, self._released_bytes):
+            if usage.get_sum(requester, now) >= quota.get_limit(name):
+                return name
+        if quota.max_proposals_per_hour is None:
+            return None
+        request = ReserveAdmission(run_id, quota.max_proposals_per_hour)
+        return None if await call_quota_node(self._resources, request) else _PROPOSALS
 
     async def _is_admitted_with_parent(self, entry: SignedContract) -> bool:
         """Return whether `entry` is the first child of a contract approved under no quota.
@@ -287,6 +303,15 @@ class Quotas:
                 if is_scheduled(contract):  # It then waits in `delay_run`.
                     raise OverloadedError(f"{requester} is at its quota of {_RELEASED_BYTES}")
                 raise create_quota_error(resources.member, requester, _RELEASED_BYTES, quota)
+
+    async def _handle_admission_reservation(self, peer: Peer, request: ReserveAdmission) -> bool:
+        verify_replica_writable(self._resources)
+        await self._wait_for_usage()
+        requester, now = get_requester(request.run_id), self._resources.environment.get_time()
+        key = _get_admission_key(request.run_id, requester)
+        if self._proposals.get_sum(requester, now) < request.limit:
+            self._observe_admission(self._resources.create_record(key, None))
+        return self._proposals.has_key(requester, key)
 
     def _handle_slot_reservation(self, peer: Peer, request: ReserveRunningSlot) -> bool:
         verify_replica_writable(self._resources)

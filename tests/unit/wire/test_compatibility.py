@@ -42,7 +42,7 @@ GUARDED_ADDITIONS: dict[str, str] = {
     **{
         f"NORMAL {kind} {tag}": "a node of version 6 does not serve it, so the next one is called"
         for kind in ("request", "response")
-        for tag in ("ReserveRunningSlot", "ReserveStorage", "ReserveStream")
+        for tag in ("ReserveAdmission", "ReserveRunningSlot", "ReserveStorage", "ReserveStream")
     },
 }
 
