@@ -27,6 +27,7 @@ fails when small runs precede large ones. So each reservation is made at the fir
   If every run that has begun could finish, the excess would grow with their number, so one may.
 - **A result** reserves its exact size before it is stored. A run that loses this race has had its inputs released in vain, as it had before.
   Its own retained inputs do not count against it.
+- **An admission** counts toward `max_proposals_per_hour` at the quota node before its record is stored. A run that the local replica already excludes makes no call.
 - **A permit** takes a slot in the quota node's index of open permits. Under `max_running` it no longer shares a sync with the rule's decision.
 
 ## Windows have no order

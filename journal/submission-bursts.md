@@ -23,7 +23,7 @@ machine. The first two rows alternated, and the last ran later.
 Eight slots still shared one worker here. On real nodes they started more, and raised the planners' CPU time from 4.5 to 5.3 s to 5.3 to 7.3 s.
 A higher CPU priority was not tried, since the planners were mostly idle.
 
-A call is batched only behind two others, so a requester's first call keeps its rank. An error, a failed worker or a call of over 0.5 s ends
+A call is batched only behind two others of its requester, so a first call [keeps its rank](bugs/batched_burst_delays_other_analysts.md). An error, a failed worker or a call of over 0.5 s ends
 the batch, and its other calls run singly. So the limits and the attribution of failures are as before.
 
 ## Spreading over the member's nodes
@@ -53,4 +53,4 @@ A longer overload, of which the first refusal would cover more, was not measured
 
 - Neither change was measured on 40 hosts. There, all five node processes of the largest bank used 0.5 to 1 core throughout the first 20 s.
 - Analysts with one client each still meet at the first node.
-- A spread burst can exceed its own member's `max_proposals_per_hour`, like any runs that reach several nodes at once.
+- A requester with three or more concurrent calls can still wait behind up to 15 batched calls of another.
