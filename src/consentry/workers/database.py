@@ -159,17 +159,25 @@ def open_reader(
 
 
 def open_scan_reader(
-    cursor: Cursor, sql: str, values: Mapping[str, Any], parameter_names: Iterable[str]
+    cursor: Cursor,
+    sql: str,
+    values: Mapping[str, Any],
+    parameter_names: Iterable[str],
+    row_count: int = BATCH_ROW_COUNT,
 ) -> pyarrow.RecordBatchReader:
     """Like `open_reader`, for SQL from a `ScanSpec`, which has exactly `parameter_names`."""
     parameters = {name: values[name] for name in parameter_names} or None
     return submit_query(
-        cursor, sql, NO_TRAITS, parameters, lambda: _stream_query(cursor, sql, parameters)
+        cursor,
+        sql,
+        NO_TRAITS,
+        parameters,
+        lambda: _stream_query(cursor, sql, parameters, row_count),
     )
 
 
 def _stream_query(
-    cursor: Cursor, sql: str, parameters: dict[str, Any] | None, row_count: int = BATCH_ROW_COUNT
+    cursor: Cursor, sql: str, parameters: dict[str, Any] | None, row_count: int
 ) -> pyarrow.RecordBatchReader:
     # `cursor.sql(...).to_arrow_reader()` ends in this call, after parsing and binding once more.
     return cursor._submit(sql, parameters, "stream", row_count).arrow_reader()

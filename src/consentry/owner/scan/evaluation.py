@@ -13,6 +13,7 @@ from consentry.contracts.description import describe_scan_failure
 from consentry.ir.scan_sql import format_row_count, format_scan
 from consentry.ir.scans import OWNER_PARAMETER, ScanSpec, list_parameters
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
+from consentry.owner.scan.batch_size import compute_batch_row_count
 from consentry.owner.scan.lookups import open_indexed_source
 from consentry.owner.scan.tokens import format_token_query
 from consentry.streams.buckets import encode_buckets, format_bucket_query
@@ -40,7 +41,8 @@ def iter_bucket_segments(
         values, names = values | subkeys, names.union(subkeys)
         sql = format_bucket_query(sql, bucket_hash)
         sql = format_exact_query(cursor, sql, values, spec.columns, is_lossless=True)
-        with database.open_scan_reader(cursor, sql, values, names) as reader:
+        row_count = compute_batch_row_count(scan)
+        with database.open_scan_reader(cursor, sql, values, names, row_count) as reader:
             yield from encode_buckets(reader, bucket_hash, is_compressed, spec.is_unordered)
 
 
