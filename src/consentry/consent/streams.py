@@ -25,7 +25,8 @@ class _Header(Struct):
 class StreamRouter:
     def __init__(self, engine: Engine) -> None:
         self._engine = engine
-        self._pacer = Pacer()
+        # By type, so that a backlog of requests for buckets delays no small run's request.
+        self._pacers: dict[str, Pacer] = {}
         self._handlers: dict[str, tuple[Any, Callable[[OutgoingStream, Any], Awaitable[None]]]] = {}
 
     def register(
@@ -36,13 +37,14 @@ class StreamRouter:
         tag = request_type.__struct_config__.tag
         assert isinstance(tag, str), f"{request_type} has no tag"
         self._handlers[tag] = request_type, handler
+        self._pacers[tag] = Pacer()
         self._engine.serve_streams(self._handle_stream)
 
     async def _handle_stream(self, stream: OutgoingStream, payload: bytes) -> None:
-        await self._pacer.wait_for_turn(stream.peer.member)
         try:
             if (name := decode(payload, _Header).type) not in self._handlers:
                 raise UnavailableError("the node does not serve this type of stream")
+            await self._pacers[name].wait_for_turn(stream.peer.member)
             request_type, handler = self._handlers[name]
             request = decode(payload, request_type)
         except DECODE_ERRORS as error:
