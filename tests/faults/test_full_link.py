@@ -10,7 +10,12 @@ QUEUE_MILLISECONDS = 300
 
 
 def measure_link(directory, scenario, options):
-    with LinkBenchmark(directory, scenario, options) as benchmark:
+    """Return the report, or a string with the reason why the network cannot be created."""
+    try:
+        benchmark = LinkBenchmark(directory, scenario, options)
+    except (PermissionError, FileNotFoundError) as error:
+        return f"needs network namespaces, TUN devices and the ip command: {error}"
+    with benchmark:
         benchmark.start_nodes()
         return benchmark.measure_load()
 
@@ -27,10 +32,9 @@ def test_streams_fill_a_slow_link_without_filling_its_queue(tmp_path):
         seconds=6,
     )
     options = NetworkOptions(queue_seconds=QUEUE_MILLISECONDS / 1000)
-    try:
-        report = run_in_new_process(measure_link, tmp_path, scenario, options)
-    except (PermissionError, FileNotFoundError):
-        pytest.skip("network namespaces or TUN devices are not permitted")
+    report = run_in_new_process(measure_link, tmp_path, scenario, options)
+    if isinstance(report, str):
+        pytest.skip(report)
     assert report["utilization"][0] > 0.6, report
     assert report["queue_p50_p99_ms"][0] < QUEUE_MILLISECONDS / 2, report
     assert report["loaded"]["small"][0] < report["loaded"]["large"][0] / 3, report
