@@ -67,8 +67,13 @@ class Deliveries:
         offset: int = 0,
         *,
         is_schema_only: bool = False,
+        reserve_memory: Callable[[], Awaitable[None]] | None = None,
     ) -> Fetch:
-        """Return once the first chunk has arrived, so that a refusal precedes any response."""
+        """Return once the first chunk has arrived, so that a refusal precedes any response.
+
+        `reserve_memory` is awaited once, between the permits and the first chunk request. It may
+        raise `OverloadedError`.
+        """
         resources = self._resources
         recipient = f"{resources.member}/{user.name}"
         key = _get_receipt_key(recipient, fetch_id)
@@ -109,6 +114,7 @@ class Deliveries:
             driver is not None and driver.claim_majority_evidence(result),
             is_schema_only,
             offset,
+            reserve_memory,
         )
         try:
             await self._prefetch_first_chunk(fetch, report)

@@ -71,7 +71,10 @@ class Fetch:
         has_escrow_majority: bool,
         is_schema_only: bool,
         offset: int,
+        reserve_memory: Callable[[], Awaitable[None]] | None,
     ) -> None:
+        self._reserve_memory = reserve_memory  # None once the reservation exists
+        self._is_memory_refused = False
         self._is_schema_only = is_schema_only
         self._has_escrow_majority = has_escrow_majority  # Evidence for the first attempt only
         self._reset_counts = reset_counts
@@ -253,8 +256,11 @@ class Fetch:
                 )
         backoff = Backoff(self._resources.environment.random, initial_seconds=0.01)
         for _ in range(_ATTEMPTS_PER_CHUNK - 1):
-            with suppress(UnavailableError):
+            try:
                 return await self._start_delivery()
+            except UnavailableError:
+                if self._is_memory_refused:
+                    raise
             await backoff.sleep()
         return await self._start_delivery()
 
@@ -298,6 +304,7 @@ class Fetch:
         self._deliveries.append(delivery)
         try:
             await self._acquire_permits(held)
+            await self._ensure_memory_reserved()
         except ConsentryError as error:
             if isinstance(error, MemberUnavailableError):
                 self._unavailable_members.add(error.member)
@@ -362,6 +369,16 @@ class Fetch:
         await gather_or_cancel(
             [acquire_after_commit(), self._attempts.acquire_permits(held, others)]
         )
+
+    async def _ensure_memory_reserved(self) -> None:
+        """Call this after the permits, which may take any time, and before the logged release."""
+        if self._reserve_memory is not None:
+            try:
+                await self._reserve_memory()
+            except OverloadedError:
+                self._is_memory_refused = True
+                raise
+            self._reserve_memory = None
 
     async def _request_chunk(
         self, delivery: _Delivery, node: NodeId, request: Request[ResultChunk]

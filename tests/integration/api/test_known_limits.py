@@ -108,6 +108,38 @@ def test_download_that_exceeds_the_budget_is_not_logged_as_a_delivery(alliance):
     assert count_deliveries() == statuses.count(200)
 
 
+def test_downloads_that_wait_for_a_paused_approver_do_not_block_others(alliance):
+    alliance.connect("bank_02", "admin").load_table("accounts", pyarrow.table({"id": [1]}))
+    terms = {"purpose": "fraud", "owners": ["bank_02"], "escrows": ["bank_01"]}
+    blocked_run = finish_run(alliance, {"sql": "SELECT id FROM bank_02.accounts", **terms})
+    unrelated_run = finish_run(alliance, create_contract(1, escrows=["bank_01"]))
+    profile, auditor = alliance.connect("bank_01").profile, alliance.connect("bank_01", "auditor")
+    context = ssl.create_default_context(cadata=profile.ca_certificate)
+    address = urlsplit(profile.urls[0]).netloc
+    headers = {"Authorization": f"Bearer {profile.token}"}
+
+    def count_permits():
+        records = auditor.iter_audit_records(kind="permit", contract_id=blocked_run.contract_id)
+        return len(list(records))
+
+    with ExitStack() as stack:
+
+        def request_result(run):
+            connection = http.client.HTTPSConnection(address, timeout=60, context=context)
+            stack.enter_context(closing(connection))
+            connection.request("GET", f"/v1/runs/{run.run_id}/result", headers=headers)
+            return connection
+
+        initial_permit_count = count_permits()
+        for index in range(3):
+            alliance.pause_node("bank_02", index)
+            stack.callback(alliance.resume_node, "bank_02", index)
+        for _ in range(40):  # The user's share holds 32 reservations.
+            request_result(blocked_run)
+        wait_until(lambda: count_permits() >= initial_permit_count + 32)
+        assert request_result(unrelated_run).getresponse().status == 200
+
+
 def test_buffers_of_stalled_downloads_fit_the_memory_budget(alliance):
     """Each open download holds at least one chunk."""
     run, profile = (

@@ -1,17 +1,25 @@
-"""A fetch that waits for a roster entry leaves no permit that only the escrow could close."""
+"""A fetch that waits for a roster entry, or is refused for memory, leaves no open permit."""
 
 import asyncio
 from dataclasses import replace
+from unittest import mock
 
 import pytest
 
 from consentry.consent.approval.validity import PreviewDeliveries
 from consentry.consent.permits.open_permits import PERMIT_GROUP
+from consentry.model.errors import OverloadedError
 from tests.simulation.alliance.test_coverage import get_machine, open_fetch, remove_members
 from tests.simulation.alliance.test_late_requests import get_error
 from tests.simulation.alliance.test_roster_changes import add_member
 from tests.support.simulator.alliance.scenarios import start_workload
-from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS
+from tests.support.simulator.alliance.users import ANALYST
+from tests.support.simulator.alliance.workload import (
+    ESCROW,
+    INITIAL_POLICY,
+    OWNERS,
+    REQUESTER,
+)
 from tests.support.simulator.runner import run_simulation
 
 OWNER, SLOW_OWNER = OWNERS
@@ -43,3 +51,26 @@ def test_policy_restoration_during_a_roster_wait_leaves_no_open_permit(delay_sec
             return len(permits)
 
     assert run_simulation(run_scenario()) == 0
+
+
+def test_memory_refusal_is_not_retried_and_leaves_no_open_permit():
+    reserve_memory = mock.AsyncMock(side_effect=OverloadedError("the share is full"))
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            analyst = await workload.run_analysis(workload.create_draft(), 0)
+            gateway = get_machine(workload, REQUESTER)
+            fetch = gateway.services.deliveries.open_fetch(
+                ANALYST,
+                analyst.status.run_id,
+                "f" * 32,
+                lambda: None,
+                reserve_memory=reserve_memory,
+            )
+            with pytest.raises(OverloadedError, match="the share is full"):
+                await gateway.process.create_task(fetch)
+            await asyncio.sleep(10)
+            return len(get_machine(workload, OWNER).ledger.list_open_local(PERMIT_GROUP))
+
+    assert run_simulation(run_scenario()) == 0
+    assert reserve_memory.await_count == 1

@@ -250,11 +250,12 @@ class StubNode:
             waiting_for=("bank_02",) if self.member.state == "running" else (),
         )
 
-    async def open_fetch(self, user, run_id, fetch_id, reset_client, proxy, offset):
+    async def open_fetch(self, user, run_id, fetch_id, reset_client, proxy, offset, reserve_memory):
         if self.member.state == "refused":
             raise RefusedError(RefusalReason.REVOKED, "bank_02", "bank_02 revoked the contract")
         if self.member.state != "ready":
             raise ConflictError("the run is not finished")
+        await reserve_memory()
         self.member.fetches.append(StubFetch(self.member, self, fetch_id, reset_client, offset))
         return self.member.fetches[-1]
 

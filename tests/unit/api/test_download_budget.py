@@ -13,7 +13,7 @@ MIB = 1 << 20
 
 
 async def start_downloads(budget, stack, user_name, count, chunk_bytes=MIB):
-    """Return the number of concurrent downloads that were admitted, and so took permits."""
+    """Return the number of concurrent downloads that were admitted."""
     admitted = []
 
     async def start_download():

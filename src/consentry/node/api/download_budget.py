@@ -25,12 +25,12 @@ class DownloadBudget:
 
     @asynccontextmanager
     async def admit_download(self, user_name: str) -> AsyncIterator[Callable[[int, bool], None]]:
-        """Reserve a whole chunk, or raise `OverloadedError`. Enter this before taking permits.
+        """Reserve a whole chunk, or raise `OverloadedError`. Enter this before the release.
 
         Yields a function that records the size of the chunk that the download now holds, and
         whether that is the last one.
         """
-        await self._wait_for_capacity(user_name)
+        await self.wait_for_capacity(user_name)
         held_bytes, reservation = 0, object()
         self._reservations.add(reservation)
 
@@ -54,7 +54,7 @@ class DownloadBudget:
         finally:
             record_chunk(0, True)
 
-    async def _wait_for_capacity(self, user_name: str) -> None:
+    async def wait_for_capacity(self, user_name: str) -> None:
         """Most reservations shrink at their first chunk, so a burst of small results only waits."""
         loop, used_bytes = asyncio.get_running_loop(), self._used_bytes
         deadline = loop.time() + _RESERVATION_TIMEOUT_SECONDS

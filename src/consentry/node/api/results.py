@@ -141,15 +141,23 @@ async def _open_fetch(
     offset: int,
 ) -> tuple[Fetch, float, Callable[[int, bool], None]]:
     """Return the fetch, the time at which its wait for the run ended, and the function that
-    `admit_download` yields. `stack` holds that admission, which the wait for the run does not."""
+    `admit_download` yields. `stack` holds that admission, but not during the waits for the run
+    and for the permits."""
     services, proxy = call.context.services, _find_trusted_proxy(call)
 
     async def open_as(user: User) -> tuple[Fetch, float, Callable[[int, bool], None]]:
         started_at = time.monotonic()
-        record_chunk = await stack.enter_async_context(call.downloads.admit_download(user.name))
+        record_chunk: Callable[[int, bool], None] | None = None
+
+        async def reserve_memory() -> None:
+            nonlocal record_chunk
+            record_chunk = await stack.enter_async_context(call.downloads.admit_download(user.name))
+
+        await call.downloads.wait_for_capacity(user.name)  # A full share takes no permits.
         fetch = await services.deliveries.open_fetch(
-            user, run_id, fetch_id, connection.reset, proxy, offset
+            user, run_id, fetch_id, connection.reset, proxy, offset, reserve_memory=reserve_memory
         )
+        assert record_chunk is not None
         return fetch, started_at, record_chunk
 
     try:
