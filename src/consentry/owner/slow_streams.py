@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 
 from consentry.model.identity import NodeId
 from consentry.transport.interface import Peer, Request
@@ -13,19 +13,30 @@ _STREAM_COUNT_MAX = 3  # That overlap the caller's stream, including that one
 _STREAM_SECONDS_MIN = 0.1  # A shorter stream has not delayed the others
 _SAMPLE_SECONDS = 0.25
 _WORKER_CPU_SHARE_MAX, _TOTAL_CPU_SHARE_MAX = 0.25, 1.0  # Of one core
+# A degraded link's total rate is below both. The cap is a fifth of 1 Gbit/s.
+_REPLICA_RATE_SHARE_MAX, _DEGRADED_BYTES_PER_SECOND_MAX = 0.5, 25e6
 
 
 class CheckSlowStream(Request[bool], frozen=True):
-    """Returns True if neither a queue nor computation explains that the caller's stream is slow."""
+    """Returns True if load does not explain that the caller's stream is slow."""
 
     tag = "CheckSlowStream"
+    replica_bytes_per_second: float  # Of one stream of the same input from another replica
 
 
 class SlowStreamChecker:
     def __init__(
-        self, get_workers: Callable[[], Iterable[Worker]], is_serving: Callable[[], bool]
+        self,
+        get_workers: Callable[[], Iterable[Worker]],
+        is_serving: Callable[[], bool],
+        fetch_link_rate: Callable[[NodeId], Awaitable[float]],
     ) -> None:
-        """`is_serving` returns whether a stream holds a scanner or a slot of the link."""
+        """`is_serving` returns whether a stream holds a scanner or a slot of the link.
+
+        `fetch_link_rate` returns the bytes per second of all streams, or infinity unless the link
+        limits them and a stream of the given node waits for it.
+        """
+        self._fetch_link_rate = fetch_link_rate
         self._get_workers = get_workers
         self._is_serving = is_serving
         self._streams: dict[object, tuple[NodeId, float]] = {}  # The peer and the start time
@@ -42,6 +53,12 @@ class SlowStreamChecker:
                 self._end_times.append(loop.time())
 
     async def handle_request(self, peer: Peer, request: CheckSlowStream) -> bool:
+        if all(node != peer.node for node, _ in self._streams.values()):
+            return False
+        # Streams accumulate on a degraded link, so their number does not show load.
+        rate_max = _REPLICA_RATE_SHARE_MAX * request.replica_bytes_per_second
+        if await self._fetch_link_rate(peer.node) < min(rate_max, _DEGRADED_BYTES_PER_SECOND_MAX):
+            return True
         if not self._is_served_without_queue(peer.node):
             return False
         loop = asyncio.get_running_loop()

@@ -4,7 +4,9 @@ Of the connections that can take bytes, the one with the lowest rank writes next
 """
 
 import asyncio
+import math
 import socket
+from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -31,6 +33,8 @@ _SEGMENT_PAUSE_SECONDS = 0.15
 _BASE_ROUND_TRIP_LIFETIME_SECONDS = 60.0
 # A delay is the link's if all but this share of the bytes have it. Others are their receivers'.
 _UNDELAYED_SHARE = 0.25
+_SATURATION_INTERVAL_COUNT = 10
+_SATURATED_SHARE_MIN = 0.8  # Of those intervals
 
 
 @dataclass(slots=True, eq=False)
@@ -63,6 +67,8 @@ class Pacer:
         self._written_bytes = 0  # In this interval
         self._idle_time = monotonic()  # When the last written byte was acknowledged
         self._blocked_count = 0
+        # The delivery rates of the latest intervals, and whether the link limited each
+        self._intervals = deque[tuple[float, bool]](maxlen=_SATURATION_INTERVAL_COUNT)
         self._grant_task: asyncio.Task[None] | None = None
         self._control_task: asyncio.Task[None] | None = None
 
@@ -85,6 +91,14 @@ class Pacer:
         count_max = self._blocked_count if self._controller.is_congested else _BLOCKED_COUNT_MAX
         self._blocked_count = min(len(blocked_flows) - stalled_count, count_max)
         return WRITER_COUNT + self._blocked_count + stalled_count
+
+    def compute_saturated_rate(self) -> float:
+        """Return the bytes per second of all flows, or infinity unless the link limits them."""
+        rates = [rate for rate, _ in self._intervals]
+        saturated_count = sum(is_saturated for _, is_saturated in self._intervals)
+        if saturated_count < _SATURATED_SHARE_MIN * _SATURATION_INTERVAL_COUNT:
+            return math.inf
+        return sum(rates) / len(rates)
 
     async def acquire_bytes(self, flow: Flow, byte_count: int, is_inside_segment: bool) -> int:
         """Wait until `flow` may write, and return how many of `byte_count` bytes."""
@@ -153,9 +167,14 @@ class Pacer:
             delivery_rate = delivered_bytes / (now - start_time)
             limited_rate = self._written_bytes / (now - start_time) if self._is_limited else None
             self._controller.update_rate(now, delivery_rate, delay_seconds, limited_rate)
+            # A write that is overdue waits for a core, and not for the link.
+            is_write_waiting = bool(self._requests) and self._next_write_time > now
+            is_saturated = is_write_waiting or self._controller.is_congested
+            self._intervals.append((delivery_rate, is_saturated))
             self._is_limited, self._written_bytes = False, 0
             for flow in self._unacknowledged_flows:
                 self._limit_unsent_bytes(flow)
+        self._intervals.clear()
         self._control_task, self._idle_time = None, monotonic()
 
     def _compute_delay(self, flow: Flow, statistics: TcpStatistics, now: float) -> float:

@@ -80,6 +80,10 @@ async def send_heartbeats(writer_limit: int) -> AsyncIterator[int]:
             connection.write_heartbeat(now)
 
 
+async def compute_saturated_rate() -> float:
+    return _pacer.compute_saturated_rate()
+
+
 async def send_error(index: int, error: ErrorInfo) -> None:
     await _end_stream(_connections.get(index), wire.Failure(error))
 

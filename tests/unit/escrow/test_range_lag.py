@@ -1,6 +1,7 @@
 """A lagging part range starts on another replica only if load does not explain the lag."""
 
 import asyncio
+import math
 from functools import partial
 from types import SimpleNamespace
 
@@ -10,7 +11,7 @@ from consentry.escrow.fetch.range_lag import RangeLag
 from consentry.escrow.fetch.stream_hedging import pull_from_replicas
 from consentry.model.errors import UnavailableError
 from consentry.model.identity import NodeId
-from consentry.owner.slow_streams import SlowStreamChecker
+from consentry.owner.slow_streams import CheckSlowStream, SlowStreamChecker
 from tests.support.simulator.runner import run_simulation
 from tests.unit.escrow.test_stream_hedging import NODES, create_resources
 
@@ -26,6 +27,12 @@ class Worker:
         return self.cpu_share * asyncio.get_running_loop().time()
 
 
+def create_checker(workers=(), is_serving=True, link_rate=math.inf):
+    return SlowStreamChecker(
+        lambda: workers, lambda: is_serving, lambda _: asyncio.sleep(0, link_rate)
+    )
+
+
 def run_part_ranges(
     slowdown,
     *,
@@ -34,10 +41,11 @@ def run_part_ranges(
     other_stream_seconds=(),
     is_serving=True,
     is_supported=True,
+    link_rate=math.inf,
 ):
     """Return the duration and the number of requests. All arguments but one describe node 0."""
     workers, requests = [Worker(share) for share in cpu_shares], []
-    checker, resources = SlowStreamChecker(lambda: workers, lambda: is_serving), create_resources()
+    checker, resources = create_checker(workers, is_serving, link_rate), create_resources()
 
     async def call_node(node, request):
         assert node == NODES[0]
@@ -83,9 +91,20 @@ def test_degraded_replica_adds_less_than_two_seconds(slowdown, other_stream_seco
     assert request_count == len(NODES) + 1
 
 
+@pytest.mark.parametrize("stream_count", [4, 50])
+def test_degraded_link_with_many_streams_adds_less_than_two_seconds(stream_count):
+    seconds, request_count = run_part_ranges(
+        100, other_stream_seconds=(2,) * stream_count, link_rate=20e3
+    )
+
+    assert seconds < HEALTHY_SECONDS + 2
+    assert request_count == len(NODES) + 1
+
+
 @pytest.mark.parametrize(
     "arguments",
     [
+        pytest.param({"other_stream_seconds": (15,) * 10, "link_rate": 150e3}, id="full_link"),
         pytest.param({"slowdown": 3, "healthy_seconds": 5}, id="slower_host"),
         pytest.param({"other_stream_seconds": (15,) * 10}, id="queue"),
         pytest.param({"other_stream_seconds": (0.5,) * 10}, id="last_of_queue"),
@@ -101,11 +120,21 @@ def test_lag_without_confirmed_fault_repeats_no_range(arguments):
     assert request_count == len(NODES)
 
 
+@pytest.mark.parametrize(("link_rate", "expected"), [(1e6, True), (50e6, False)])
+def test_saturated_healthy_link_is_not_degraded_beside_faster_replica(link_rate, expected):
+    async def check_stream():
+        checker = create_checker(is_serving=False, link_rate=link_rate)
+        with checker.track_stream(ESCROW):
+            return await checker.handle_request(SimpleNamespace(node=ESCROW), CheckSlowStream(1e9))
+
+    assert run_simulation(check_stream()) == expected
+
+
 def test_caller_without_stream_learns_nothing():
     async def check_stream(node):
-        checker = SlowStreamChecker(list, lambda: True)
+        checker = create_checker()
         with checker.track_stream(ESCROW):
-            return await checker.handle_request(SimpleNamespace(node=node), None)
+            return await checker.handle_request(SimpleNamespace(node=node), CheckSlowStream(1e6))
 
     assert run_simulation(check_stream(ESCROW))
     assert not run_simulation(check_stream(OTHER_ESCROW))

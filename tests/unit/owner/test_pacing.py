@@ -1,8 +1,11 @@
 import asyncio
 import itertools
+import math
 import socket
 import time
+from collections import Counter
 from contextlib import ExitStack
+from types import SimpleNamespace
 
 import pytest
 
@@ -81,6 +84,43 @@ def test_streams_with_stalled_receivers_do_not_count_as_writers(run_simulated):
 
     blocked_limit, stalled_limit, idle_limit = run_simulated(compute_limits())
     assert idle_limit == WRITER_COUNT < blocked_limit < stalled_limit == WRITER_COUNT + 100
+
+
+@pytest.mark.parametrize("is_link_bound", [True, False])
+def test_total_rate_is_reported_only_while_the_link_limits_it(
+    run_simulated, monkeypatch, is_link_bound
+):
+    written_bytes, link_rate = Counter(), 1e6
+    monkeypatch.setattr("consentry.streams.rate_control.INITIAL_BYTES_PER_SECOND", link_rate)
+    monkeypatch.setattr("consentry.streams.pacing.RateController.update_rate", lambda *_: None)
+    monkeypatch.setattr(
+        "consentry.streams.pacing.read_tcp_statistics",
+        lambda tcp_socket: SimpleNamespace(
+            acknowledged_bytes=written_bytes[tcp_socket],
+            round_trip_seconds=0.001,
+            round_trip_seconds_min=0.001,
+            has_pending_bytes=False,
+        ),
+    )
+
+    async def write_for_one_second(pacer):
+        flow, loop = create_flow(), asyncio.get_running_loop()
+        end_time = loop.time() + 1
+        with flow.tcp_socket, pacer.track_batch(flow, 0):
+            while loop.time() < end_time:
+                byte_count = await pacer.acquire_bytes(flow, 1000, False)
+                written_bytes[flow.tcp_socket] += byte_count
+                await asyncio.sleep(0 if is_link_bound else 0.03)
+
+    async def measure_rates():
+        pacer = Pacer()
+        await asyncio.gather(*(write_for_one_second(pacer) for _ in range(5)))
+        rate = pacer.compute_saturated_rate()
+        await asyncio.sleep(1)
+        return rate, pacer.compute_saturated_rate()
+
+    expected = pytest.approx(link_rate, rel=0.1) if is_link_bound else math.inf
+    assert run_simulated(measure_rates()) == (expected, math.inf)
 
 
 def test_delay_of_one_receiver_is_not_the_links():

@@ -38,7 +38,9 @@ class RangeLag:
         while True:
             if self._is_slow(status):
                 with contextlib.suppress(ConsentryError):
-                    is_degraded = await self._transport.call(node, CheckSlowStream())
+                    is_degraded = await self._transport.call(
+                        node, CheckSlowStream(min(self._rates))
+                    )
                     if is_degraded and self._is_slow(status):
                         return
             await asyncio.sleep(max(_POLL_SECONDS, _POLL_AGE_SHARE * self._get_age_seconds()))

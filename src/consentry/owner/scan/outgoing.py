@@ -5,6 +5,7 @@ import contextlib
 import io
 import itertools
 import logging
+import math
 import socket
 from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Coroutine, Sequence
@@ -59,6 +60,7 @@ class _Connection:
     index: int  # Names the connection in the worker
     is_remote: bool = False
     peer: NodeId | None = None
+    writer: LinkWriter | None = None  # Of the current stream
 
 
 class Stream:
@@ -147,7 +149,10 @@ class Stream:
         task.result()
 
     def _create_writer(self, priority: Priority) -> LinkWriter:
-        return LinkWriter(self._server.link, priority, self._write_batch)
+        writer = self._connection.writer = LinkWriter(
+            self._server.link, priority, self._write_batch
+        )
+        return writer
 
     async def _send_rows(
         self, write_rows: Callable[[], Awaitable[None]], keys: Sequence[ScanKeys] = ()
@@ -192,7 +197,7 @@ class StreamServer:
         self.scanners = scanners
         self.spools = BucketSpools(scanners)
         self.link = Link()
-        self.slow_streams = SlowStreamChecker(get_workers, self._is_serving)
+        self.slow_streams = SlowStreamChecker(get_workers, self._is_serving, self._fetch_link_rate)
         # A sender only encrypts, at about 5 Gbit/s.
         self.senders = SharedPool(create_worker, 1, _STREAM_COUNT_MAX)
         self._config = config
@@ -227,6 +232,13 @@ class StreamServer:
         pools = (self.scanners.pool, self.scanners.small_table_pool)
         queues = (self.link.slots, self.scanners.bulk_slots, *(pool.slots for pool in pools))
         return any(slots.used_weight for slots in queues)
+
+    async def _fetch_link_rate(self, peer: NodeId) -> float:
+        writers = (item.writer for item in self._connections.values() if item.peer == peer)
+        worker = next(iter(self._heartbeat_workers), None)
+        if worker is None or not any(writer and writer.is_writing for writer in writers):
+            return math.inf
+        return await worker.call("streams.sender:compute_saturated_rate", (), float)
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
         task = asyncio.create_task(coroutine)
@@ -303,6 +315,7 @@ class StreamServer:
                     await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
                 finally:
                     stream.reset()
+                    connection.writer = None
                 if not stream.finished.result():
                     return
         finally:

@@ -230,6 +230,7 @@ class LinkWriter:
 
     def __init__(self, link: Link, priority: Priority, write_batch: BatchWriter) -> None:
         self.priority = priority
+        self.is_writing = False  # Or waiting for a slot
         self._link = link
         self._write_batch = write_batch
         self._written_bytes = 0
@@ -240,6 +241,7 @@ class LinkWriter:
     async def write_files(self, files: Iterable[tuple[int, SegmentFile]]) -> None:
         """Each of `files` follows the index of its input."""
         slots, priority, held_weight = self._link.slots, self.priority, 0
+        self.is_writing = True
         try:
             for batch in _iter_batches(files):
                 self._written_bytes += sum(item.segment.byte_count for item in batch)
@@ -249,6 +251,7 @@ class LinkWriter:
                     held_weight = 1
                 await self._write_batch(batch, self._link.assign_rank(priority))
         finally:
+            self.is_writing = False
             if held_weight:
                 slots.release(priority)
 
