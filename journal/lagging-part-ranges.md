@@ -18,12 +18,18 @@ replaced it. But offloading moves neither a started task nor the sending, and [o
 ## Design
 
 - 0.6 s after half of an owner's ranges are complete, the escrow looks for one with under a fifth of the lowest of their rates. A host that is half as fast never qualifies.
-- It then calls `CheckSlowStream` at that node, repeatedly. The node confirms only if all of these hold:
+- It then calls `CheckSlowStream` at that node, repeatedly. The node confirms a degraded link if all of these hold:
+  - A stream of the caller is writing, or waits for a slot of the link. One that waits for a scanner or the ledger does not qualify.
+  - In 8 of the pacer's last 10 intervals (0.5 s), the link was congested or a write waited for its paced time. An overdue write waits for a core, and does not count.
+  - All streams together delivered under half of the rate of one sibling's stream, which the request states, and under 25 MB/s.
+    Half rather than a fifth, since concurrent runs slow the siblings too. The cap protects a full link of 1 Gbit/s beside a faster one.
+- Otherwise it confirms only if all of these hold:
   - At most three streams have overlapped the caller's, including that one. Ended streams count unless they took under 0.1 s, since the last stream of a queue runs alone.
   - A stream holds a scanner or a slot of the link, so the wait is not for the ledger.
   - For 0.25 s, no worker uses a quarter of a core, and all use less than one. That excludes cache misses, skewed ranges and the node's own jobs.
 - A degraded stream cannot lead the race, so the new one survives its start. The degraded one is dropped when the new one has more bytes.
-- The reply is one bit, and false for a caller without a stream.
+- The reply is one bit, and false for a caller without a stream. By varying the stated rate, a caller can learn a degraded link's total rate.
+- The second request takes no token of the hedge budget, which applies only to silence. Each range is repeated for a lag at most once.
 
 ## Measurements
 
@@ -36,8 +42,11 @@ An owner with three nodes, on three cores of a shared machine. Each cell is one 
 
 In one run of `bench.unequal_replicas`, whose slow node is saturated, no stream was aborted. The median run took 8.9 s and the last 13.7 s, against 8.8 and 12.9 s in an earlier run without the check.
 
+The first version only counted streams, and [they accumulate on a degraded link](bugs/degraded_link_hidden_by_its_streams.md).
+
 ## Limits
 
-- A degraded node with more than three overlapping streams counts as loaded, and keeps its ranges. So does one whose workers are busy, and one of 0.6.0.
+- A node with slow scanners counts as loaded, and keeps its ranges, if over three streams overlap or its workers are busy. So does one whose link drops packets without delaying them, which the pacer does not see.
+- A node of 0.6.0 always keeps its ranges.
 - A slowdown below a factor of five is left to offloading.
 - As in 0.6.0, an input with one range, a large input and the buckets of a run in stages are not requested again for a lag.
