@@ -9,7 +9,7 @@
   retryable errors.
 - **Cost:** The run waits until the entry is added, or the contract expires. Attempts that an owner stops for a missing approver
   count toward the limit of 50.
-- **Test:** `tests/integration/consent/test_roster_waits.py::test_run_resumes_once_the_member_is_added_again`,
+- **Test:** `tests/integration/consent/test_roster_resumption.py::test_run_resumes_once_the_member_is_added_again`,
   `tests/simulation/alliance/test_roster_changes.py::test_run_waits_while_the_roster_of_the_requester_lacks_the_escrow`,
   `tests/simulation/alliance/test_roster_changes.py::test_fetch_is_retryable_while_a_roster_lacks_a_member`
 - **Failed attempts:** A model-run test of the fix found two regressions. A fetch from a removed escrow never ended; it now ends

@@ -126,11 +126,19 @@ def test_reuse_refusal_is_accepted_only_if_the_step_has_its_kind(
 
 
 @pytest.mark.parametrize(
-    ("bin_sql", "expected_verdict"), [("nullif(id, id)", "undefined"), ("id", "differing")]
+    ("null_part", "bins_sql", "expected_verdict"),
+    [
+        ("entry", "[nullif(id, id)]", "undefined"),
+        ("entry", "[id]", "differing"),
+        ("list", "if(id IS NULL, [id], NULL)", "undefined"),
+        ("list", "[id]", "differing"),
+    ],
 )
-def test_null_histogram_bin_is_accepted_only_if_a_row_has_it(tmp_path, bin_sql, expected_verdict):
-    target = StubTarget(None, "Binder Error: Histogram bin entry cannot be NULL")
-    call = f"histogram_exact(id, [{bin_sql}])"
+def test_null_histogram_bin_is_accepted_only_if_a_row_has_it(
+    tmp_path, null_part, bins_sql, expected_verdict
+):
+    target = StubTarget(None, f"Binder Error: Histogram bin {null_part} cannot be NULL")
+    call = f"histogram_exact(id, {bins_sql})"
     sql = f"SELECT id FROM (SELECT id, {call} FROM alliance.facts_0 GROUP BY id)"
     with closing(Checker(target, {}, tmp_path)) as checker:
         assert checker.check_case(Case(0, Statement(sql, sql, {}))).verdict == expected_verdict

@@ -24,11 +24,12 @@ class Availability:
 
 
 def measure_availability(history):
-    """Second runs, and runs on `cases` or with a new member, count only if they fail."""
+    """Windows, second runs, and runs on `cases` or with a new member, count only if they fail."""
     new_members = {entry["member"] for entry in history.list_entries("admit_member")}
     availability, removals = Availability(), history.list_removals()
     statuses = history.list_entries("status")
     cancelled_at = {e["key"]: e["start"] for e in statuses if e.get("is_cancellation")}
+    cancelled_at |= _list_cancelled_windows(history)
     for analysis, start, is_rerun in _iter_runs(history):
         deadline = start + DELIVERY_TIMEOUT_SECONDS
         deliveries = [e for e in analysis.list_complete_fetches(is_rerun) if e["end"] <= deadline]
@@ -39,15 +40,32 @@ def measure_availability(history):
         if not deliveries:
             cause = refusals[0]["message"] if refusals else "no result in time"
             availability.failures.append(f"{analysis.key} at {start:.3f}: {cause}")
-        elif not (is_rerun or reads_cases(analysis) or new_members & analysis.parties):
+        elif not (
+            is_rerun
+            or "schedule" in analysis.terms
+            or reads_cases(analysis)
+            or new_members & analysis.parties
+        ):
             availability.latencies.append(min(entry["end"] for entry in deliveries) - start)
     return availability
 
 
+def _list_cancelled_windows(history):
+    """Return when a schedule was stopped, by the key of its first window if that was cancelled."""
+    stops = {entry["key"]: entry for entry in history.list_confirmed("stop_schedule")}
+    return {
+        analysis.key: stop["start"]
+        for analysis in history.analyses.values()
+        if (stop := stops.get(analysis.terms.get("schedule")))
+        and stop["run_count"] == 1
+        and any(status["reason"] == "cancelled" for status in analysis.statuses)
+    }
+
+
 def _iter_runs(history):
     for analysis in history.analyses.values():
-        if "schedule" not in analysis.terms:  # A window has no deadline.
-            yield analysis, analysis.submitted_at, False
+        is_window = "schedule" in analysis.terms
+        yield analysis, analysis.terms["window"][1] if is_window else analysis.submitted_at, False
         for entry in analysis.reruns[:1]:
             yield analysis, entry["start"], True
 

@@ -101,17 +101,21 @@ def test_runs_that_have_their_permits_delay_no_new_run(monkeypatch):
     run_simulation(run_scenario())
 
 
-def test_backlog_resumes_a_few_runs_at_a_time_and_delays_no_new_run(monkeypatch):
+@pytest.mark.parametrize("seed", range(3))
+def test_backlog_resumes_a_few_runs_at_a_time_and_delays_no_new_run(monkeypatch, seed):
     computations = slow_computations(monkeypatch, 1)
 
     async def run_scenario():
-        async with start_workload(0) as workload:
+        async with start_workload(seed) as workload:
+            workload.world.slow_work_probability = (
+                0.0  # Each such step adds 0.4 s without a backlog.
+            )
             await submit_pending_runs(workload, 100)
             await asyncio.sleep(70)
             await workload.officers[OWNERS[0]].apply_policy(INITIAL_POLICY)
             await asyncio.sleep(5)
             assert 0 < len(computations) <= 5 * queue.RESUMED_RUN_COUNT_MAX
-            assert (await submit_and_wait(workload, ANALYST, 4)).state == "ready"
+            assert (await submit_and_wait(workload, ANALYST, 1.1)).state == "ready"
             assert len(computations) < 80
             await asyncio.sleep(60)
             assert len(computations) == 101
