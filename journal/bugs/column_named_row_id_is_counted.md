@@ -7,3 +7,4 @@
 - **Cost:** None.
 - **Test:** `tests/unit/planner/test_unproven_sizes.py::test_column_named_row_id_is_not_the_row_id`
 - **Failed attempts:** None.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

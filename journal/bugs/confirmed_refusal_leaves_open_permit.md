@@ -1,4 +1,4 @@
-# A fetch that waits for a roster entry can leave a permit that delays a revocation (open)
+# A fetch that waits for a roster entry can leave a permit that delays a revocation
 
 - **Found by:** a model-run test of recent retention fixes.
 - **Symptom:** The escrow's roster lacks the owner, who restores its policy just after a fetch has previewed a refusal. A later

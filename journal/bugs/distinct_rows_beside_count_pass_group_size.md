@@ -7,3 +7,4 @@
 - **Cost:** A small inner group refuses the run even if it only filters.
 - **Test:** `tests/unit/planner/test_unproven_sizes.py::test_constants_that_match_unread_groups_have_their_size`
 - **Failed attempts:** None.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

@@ -13,3 +13,4 @@
 - **Test:** `tests/unit/planner/test_subquery_sizes.py::test_guesses_that_single_subjects_select_are_refused`
 - **Failed attempts:** Size 1 for matches from `EXCEPT`, `INTERSECT` and recursive CTEs refused valid queries, so those
   also count only their tested values.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

@@ -8,3 +8,4 @@
   lists.
 - **Test:** `tests/unit/planner/test_unproven_sizes.py::test_groups_are_measured_if_their_order_has_no_sql_form`
 - **Failed attempts:** None.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

@@ -9,3 +9,4 @@
 - **Cost:** One more hidden column in the check; not measured.
 - **Test:** `tests/unit/planner/test_joined_totals.py`
 - **Failed attempts:** Accepting a subject's total as a key let `ON total = id WHERE total IS NULL` reveal it.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

@@ -8,3 +8,4 @@
 - **Test:** `tests/unit/planner/test_subquery_sizes.py::test_many_filtered_calls_over_a_subquery_are_delivered`, and
   `test_each_of_many_filtered_calls_needs_the_subquery_size`
 - **Failed attempts:** None.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

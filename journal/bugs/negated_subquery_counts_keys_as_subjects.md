@@ -13,3 +13,4 @@
   `test_unmatched_keys_that_no_single_subject_can_have_are_delivered`
 - **Failed attempts:** Rejected without building them: counting only values that are tied to the subject refuses the manual's
   `NOT EXISTS` on `account_id`, and reading the unfiltered table releases rows that the query excludes.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

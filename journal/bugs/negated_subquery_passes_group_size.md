@@ -9,3 +9,4 @@
   Speed was not measured.
 - **Test:** `tests/unit/planner/test_subquery_sizes.py::test_padded_guesses_are_refused`
 - **Failed attempts:** None.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

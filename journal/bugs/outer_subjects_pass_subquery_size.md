@@ -1,4 +1,4 @@
-# Outer rows satisfied the group size of a subquery (partly open)
+# Outer rows satisfied the group size of a subquery
 
 - **Found by:** a model-run test of the fixes to group sizes and templates.
 - **Symptom:** After an officer's approval, `sum(amount) FILTER (counterparty IN (one customer's accounts))` passed, also as
@@ -19,3 +19,4 @@
 - **Failed attempts:** Discounting the requester's keys alone changed nothing, since a group without a counted row has no
   size. Rejected without building it: requiring equal key names closes the open form, but refuses the ordinary
   `account NOT IN (SELECT id ...)` on a customer's own accounts.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

@@ -1,4 +1,4 @@
-# An IN in a FILTER, an OR or a key is refused for large groups (open)
+# An IN in a FILTER, an OR or a key is refused for large groups
 
 - **Found by:** a model-run test of the fixes to group sizes, templates and loads.
 - **Symptom:** Under a policy's `min_group_size`, such a filtered `IN` is refused per `_owner`, or on a counterparty. 0.4.0 delivers it,
@@ -7,3 +7,4 @@
 - **Fix:** None. The change that causes it stays, because it stops a leak of one subject's value.
 - **Test:** the expected failure `tests/unit/planner/test_subquery_sizes.py::test_count_of_matches_per_owner_is_delivered`
 - **Failed attempts:** None: it was found too late to test a fix.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

@@ -1,4 +1,4 @@
-# A fetch of a revoked result times out after the requester has removed the owner (open)
+# A fetch of a revoked result times out after the requester has removed the owner
 
 - **Found by:** a model-run test of recent consent fixes.
 - **Symptom:** The fetch gets the retryable error "not in the roster" instead of the refusal `revoked`. It delivers nothing.

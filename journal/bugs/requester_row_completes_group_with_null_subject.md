@@ -7,3 +7,4 @@
 - **Cost:** One more aggregate per check; not measured.
 - **Test:** `tests/unit/planner/test_unproven_sizes.py::test_null_subject_does_not_complete_a_group`
 - **Failed attempts:** None.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

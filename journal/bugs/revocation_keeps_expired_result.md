@@ -9,4 +9,4 @@
 - **Cost:** None: the deletion is earlier. No chunk is delivered after the expiry in any case.
 - **Test:** `tests/simulation/alliance/test_erasure_faults.py::test_revocation_deletes_the_file_of_a_result_that_may_have_expired`
 - **Failed attempts:** None.
-- **Still open:** The receipt: `test_revocation_obtains_the_receipt_of_a_result_that_may_have_expired`, in the same file (expected failure).
+- **Fixed later:** An expired result has a receipt since 4745d7d0: `test_revocation_obtains_the_receipt_of_a_result_that_may_have_expired`, in the same file.

@@ -1,4 +1,4 @@
-# A roster wait hides a distrusted escrow and an added postcondition (open)
+# A roster wait hides a distrusted escrow and an added postcondition
 
 - **Found by:** a model-run test of recent retention fixes.
 - **Symptom:** The escrow's roster lacks the owner, who distrusts one of the contract's two escrows or adds a postcondition. A fetch

@@ -16,3 +16,4 @@
 - **Failed attempts:** Rejected without building it: no bound for a match without a limited row. `LEFT JOIN ... IS NULL`
   would then list values by their absence. With no bound for a group that matches only a constant, a refusal would show
   whether one subject passes the subquery's filter.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

@@ -9,3 +9,4 @@
 - **Test:** `tests/unit/planner/test_subquery_sizes.py::test_filter_narrows_an_aggregate_that_only_selects_rows`
 - **Failed attempts:** Rejected without building it: doing so for every `HAVING` refuses a count of the customers
   without a matching row.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

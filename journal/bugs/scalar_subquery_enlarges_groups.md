@@ -9,3 +9,4 @@
 - **Cost:** Not measured.
 - **Test:** `tests/unit/planner/test_subquery_sizes.py::test_subjects_of_a_subquery_do_not_enlarge_a_group_of_one_row`
 - **Failed attempts:** The first version lost that property in a union of two kinds of subquery.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

@@ -15,3 +15,4 @@
   and `test_residual_matches_count_inside_and_outside_the_sample`
 - **Failed attempts:** With only the first sample, a condition that under a quarter of the subjects pass stayed quadratic,
   and exceeded 1 GB for 40,000 rows.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

@@ -13,3 +13,4 @@
 - **Test:** `tests/unit/planner/test_subquery_sizes.py::test_many_matched_keys_of_few_subjects_are_refused`,
   `test_matched_subjects_of_the_requester_do_not_complete_a_group`
 - **Failed attempts:** None.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

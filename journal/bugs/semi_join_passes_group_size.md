@@ -7,3 +7,4 @@
 - **Cost:** Such a join without an equality has the size 1.
 - **Test:** `tests/unit/planner/test_subquery_sizes.py::test_semi_join_with_padded_guesses_is_refused`
 - **Failed attempts:** None.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

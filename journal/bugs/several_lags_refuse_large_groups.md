@@ -8,3 +8,4 @@
 - **Cost:** Such queries have larger checks; not measured.
 - **Test:** `tests/unit/planner/test_window_sizes.py`
 - **Failed attempts:** None.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

@@ -7,3 +7,4 @@
 - **Cost:** Not measured.
 - **Test:** `tests/unit/planner/test_subquery_sizes.py::test_branch_without_a_subquery_has_the_size_of_its_own_rows`
 - **Failed attempts:** None.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

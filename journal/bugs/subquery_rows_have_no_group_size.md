@@ -8,3 +8,4 @@
 - **Cost:** Such a test of a column with few values must be written as a join.
 - **Test:** `tests/unit/planner/test_unproven_sizes.py::test_subquery_on_a_limited_table_counts_the_tested_values`
 - **Failed attempts:** None.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

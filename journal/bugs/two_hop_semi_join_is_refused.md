@@ -8,3 +8,4 @@
 - **Cost:** None.
 - **Test:** `tests/unit/planner/test_subquery_sizes.py::test_each_hop_of_a_semi_join_with_an_inequality_is_counted`
 - **Failed attempts:** None.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

@@ -9,3 +9,4 @@
 - **Cost:** More distinct counts in the check; not measured.
 - **Test:** `tests/unit/planner/test_subquery_sizes.py::test_uncounted_rows_of_a_union_do_not_complete_a_subquery`
 - **Failed attempts:** The first test passed without the fix, because each guess had one row and was refused for that.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

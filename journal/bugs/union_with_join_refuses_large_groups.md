@@ -9,3 +9,4 @@
   an expected failure
 - **Failed attempts:** Rejected without building it: counting the other branch's rows, as for a subquery, would let them
   complete a group of one subject.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

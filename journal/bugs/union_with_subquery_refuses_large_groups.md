@@ -8,3 +8,4 @@
 - **Cost:** None known.
 - **Test:** `tests/unit/planner/test_subquery_sizes.py::test_each_large_branch_of_a_union_with_a_subquery_is_delivered`
 - **Failed attempts:** Pairing the correlation key too gave its branch the size 1.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

@@ -1,4 +1,4 @@
-# Open: the group check slows window aggregates
+# The group check slows window aggregates
 
 - **Found by:** a model-run test of the fixes to group sizes and templates.
 - **Symptom:** On 5 million rows, `amount / sum(amount) OVER ()` took 17 to 19 s, against 1.2 to 1.3 s in 0.4.0. A z-score
@@ -9,3 +9,4 @@
 - **Test:** `tests/unit/planner/test_window_sizes.py::test_check_of_a_grand_total_has_no_distinct_window`, an expected
   failure
 - **Failed attempts:** None was made.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

@@ -9,3 +9,4 @@
 - **Cost:** Two more window calls in the check per such frame; not measured.
 - **Test:** `tests/unit/planner/test_window_sizes.py`
 - **Failed attempts:** The first version took `sum` for a collection and skipped it.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

@@ -1,4 +1,4 @@
-# A window call copied one limited value to the requester's rows (partly open)
+# A window call copied one limited value to the requester's rows
 
 - **Found by:** a model-run test of the fixes to group sizes and templates.
 - **Symptom:** After an officer's approval, `max(v) OVER ()` over a union of one limited row and the requester's rows
@@ -14,3 +14,4 @@
   `test_window_call_without_arguments_in_rows_of_the_requester_is_refused`
 - **Failed attempts:** None built for the open form. A frame size for each `row_number()` would extend
   [the refusals](window_aggregate_refuses_large_groups.md) and [the slow check](window_aggregate_check_is_slow.md) to it.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

@@ -10,3 +10,4 @@
 - **Test:** `tests/unit/planner/test_window_sizes.py`
 - **Failed attempts:** A copy of the bound call had no verified SQL form for `lag` and `IGNORE NULLS`, which refused
   valid queries.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

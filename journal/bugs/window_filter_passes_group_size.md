@@ -8,3 +8,4 @@
 - **Cost:** A later grouping needs enough of those rows.
 - **Test:** `tests/unit/planner/test_unproven_sizes.py::test_window_call_counts_only_the_rows_that_it_does_not_skip`
 - **Failed attempts:** None.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

@@ -9,3 +9,4 @@
 - **Cost:** None.
 - **Test:** `tests/unit/planner/test_window_sizes.py::test_frame_does_not_enlarge_a_group_without_a_subject`
 - **Failed attempts:** None.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

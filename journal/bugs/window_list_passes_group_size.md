@@ -7,3 +7,4 @@
 - **Cost:** None.
 - **Test:** `tests/unit/planner/test_unproven_sizes.py::test_query_that_shows_single_rows_has_size_one`
 - **Failed attempts:** None.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

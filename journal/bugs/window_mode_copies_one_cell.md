@@ -14,3 +14,4 @@
 - **Failed attempts:** Rejected without building it: counting one subject per partition. A join can put the same subject
   first in every partition. The first version refused a `SEMI JOIN` and a union of three branches over such calls, which a
   comparison of 126 generated queries before and after the change showed.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.

@@ -8,3 +8,4 @@
 - **Cost:** More window calls in the check, over the groups; not measured.
 - **Test:** `tests/unit/planner/test_window_sizes.py::test_window_call_over_groups_has_the_size_of_its_inputs`
 - **Failed attempts:** By itself, this extended [another bug](window_frame_enlarges_group.md) to groups.
+- **Superseded:** 0.6.0 [deleted the general group check](../group-size-waivers.md), with its tests.
