@@ -6,7 +6,7 @@
 - **Fix:** An integer by a literal is `x // n - CAST(x % n / n < 0 AS TINYINT)`, and the planner admits that subtraction: for n >= 2 the quotient is at most half of a signed type's range.
   A decimal column of up to 15 digits by a literal is `FLOOR(x / n)`, which is exact. Other nested divisions name their operands once, in a lambda. A zero divisor becomes NULL. That chain is now 185 bytes.
 - **Cost:** The divisor is part of the template hash. A node of 0.6.0 does not know the subtraction as a safe form.
-- **Open:** Wider decimals, `UBIGINT`, non-integer divisors, and chains of over three integer divisions are exact, but no safe form. A decimal column that is declared as `Integer` is not rounded (an expected failure).
+- **Open:** Wider decimals, `UBIGINT`, non-integer divisors, and chains of over three integer divisions are exact, but no safe form.
 - **Test:** `tests/integration/api/test_driver_values.py`, the tests with `floor_division` in their names.
 - **Rejected:** `FLOOR(x / n)` for integers is inexact above 2^53. The former safe operations cannot round a large negative quotient down.
 - **Failed attempt:** Matching the cast's error text in the driver's exception passed vacuously, since the exception quotes the SQL. The test now runs that SQL in a local engine.

@@ -8,16 +8,44 @@ from typing import Any
 
 from sqlalchemy import types
 from sqlalchemy.sql import operators, visitors
-from sqlalchemy.sql.expression import BindParameter, ColumnClause, FunctionElement, Grouping, Label
+from sqlalchemy.sql.expression import (
+    BindParameter,
+    Cast,
+    ColumnClause,
+    FunctionElement,
+    Grouping,
+    Label,
+)
 
-# Holds the 15 integer digits of DuckDB's own NUMERIC, and every digit of a DOUBLE from 1e-7.
-_WIDE_DECIMAL = "DECIMAL(38, 23)"
+# Leaves the 15 integer digits of DuckDB's own NUMERIC, and holds every digit of a DOUBLE from 1e-7.
+_WIDE_SCALE = 23
+_WIDE_DECIMAL_PATTERN = "DECIMAL.(1[6-9]|[23][0-9]),.*"
+_DIVIDEND_ERROR = "'the dividend is a decimal, so declare it as Numeric'"
 _DOUBLE_DIGIT_COUNT = 15
 _CAST_ERROR = "error('the cast to Numeric needs a precision and a scale, as in Numeric(38, 10)')"
 
 
 def get_storage_type(type_: Any) -> Any:
     return get_storage_type(type_.impl) if isinstance(type_, types.TypeDecorator) else type_
+
+
+class WideInteger:
+    """Marks an integer type whose range exceeds that of `BIGINT`."""
+
+    def coerce_compared_value(self, operator: Any, value: Any) -> Any:
+        return types.BIGINT().coerce_compared_value(operator, value)
+
+
+def is_integer_type(type_: Any) -> bool:
+    return isinstance(type_, types.Integer | WideInteger)
+
+
+def is_unscaled_cast(expression: Any) -> bool:
+    if not isinstance(expression, Cast):
+        return False
+    target = get_storage_type(expression.type)
+    is_decimal = isinstance(target, types.Numeric) and not isinstance(target, types.Float)
+    return is_decimal and target.precision is None
 
 
 class Divisor(types.TypeDecorator[int]):
@@ -78,9 +106,18 @@ def is_integer_expression(expression: Any) -> bool:
     )
 
 
-def format_integer_division(left: str, right: str) -> str:
-    """Round the quotient of two integers down. It is a safe form if `right` is a literal."""
-    return f"({left} // {right} - CAST({left} % {right} / {right} < 0 AS TINYINT))"
+def format_integer_division(left: str, right: str, *, checks_type: bool) -> str:
+    """Round the quotient of two integers down. It is a safe form if `right` is a literal.
+
+    `left` may only be declared as an integer. Its quotient is then a DOUBLE, which `trunc` rounds.
+    With `checks_type`, the binder refuses a decimal with more digits than that DOUBLE has.
+    """
+    zero = "0"
+    if checks_type:  # The binder evaluates a decimal's new scale, and its error quotes the text.
+        is_wide = f"regexp_full_match(typeof({left}), '{_WIDE_DECIMAL_PATTERN}')"
+        scale = f"CASE WHEN {is_wide} THEN {_DIVIDEND_ERROR} ELSE '0' END"
+        zero = f"round(0.0, CAST({scale} AS INTEGER))"
+    return f"(trunc({left} // {right}) - CAST({left} % {right} / {right} < {zero} AS TINYINT))"
 
 
 def format_floor_division(left: str, right: str, operand_types: Sequence[Any]) -> str:
@@ -91,7 +128,7 @@ def format_floor_division(left: str, right: str, operand_types: Sequence[Any]) -
     float_quotient = f"FLOOR({left} / {right})"
     multiple = f"({left} - {left} % {right})"
     quotient = f"{multiple} // {right}"
-    if not all(isinstance(item, types.Integer) for item in operand_types):
+    if not all(map(is_integer_type, operand_types)):
         # The remainder of a rounded estimate is exact, and so small that its quotient is too.
         estimate = f"CAST({quotient} AS BIGINT)"
         remainder = f"({multiple} - CAST({estimate} AS DECIMAL(19, 0)) * {right})"
@@ -105,10 +142,11 @@ def format_floor_division(left: str, right: str, operand_types: Sequence[Any]) -
     )
 
 
-def format_numeric_cast(sql: str, operand: Any, *, is_rounded: bool) -> str:
+def format_numeric_cast(sql: str, operand: Any, *, is_rounded: bool, factor_count: int) -> str:
     """Return a decimal with every digit of `operand`, whose SQL is `sql`, or else an error.
 
     `is_rounded`: the cast is the argument of `round`, so the last decimals do not matter.
+    `factor_count` such casts are multiplied, which adds up their scales.
     """
     operand_type = get_storage_type(operand.type)
     if isinstance(operand_type, types.Boolean):
@@ -120,7 +158,7 @@ def format_numeric_cast(sql: str, operand: Any, *, is_rounded: bool) -> str:
         number = f"{sql} + CAST(0 AS DECIMAL(1, 0))"
         return f"(CASE WHEN {_format_float_test(sql)} THEN {_CAST_ERROR} ELSE {number} END)"
     # The direct cast of a DOUBLE scales in floating point: 1.005 becomes 1.00499...
-    number = f"CAST(CAST({sql} AS VARCHAR) AS {_WIDE_DECIMAL})"
+    number = f"CAST(CAST({sql} AS VARCHAR) AS DECIMAL(38, {_WIDE_SCALE // factor_count}))"
     if is_rounded:
         return number
     is_changed = f"{_format_digits(sql)} <> {_format_digits(number)}"

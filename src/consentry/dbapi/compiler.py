@@ -9,10 +9,11 @@ from typing import Any
 
 from sqlalchemy import exc, type_coerce, types
 from sqlalchemy.dialects.postgresql import base
+from sqlalchemy.sql import operators
 from sqlalchemy.sql.expression import BindParameter, ColumnClause, TableClause
 
 from consentry.contracts.parameters import PARAMETER_COUNT_MAX, PARAMETER_NAME
-from consentry.dbapi import arithmetic, values
+from consentry.dbapi import arithmetic, floats, values
 from consentry.dbapi.arithmetic import get_storage_type
 from consentry.model.documents import VALUE_COUNT_MAX
 from consentry.model.sql import quote_literal
@@ -30,7 +31,7 @@ _TYPES: dict[str, types.TypeEngine[Any]] = {
     "TIME": types.TIME(),
     "TIMESTAMP WITH TIME ZONE": types.TIMESTAMP(timezone=True),
     "FLOAT": types.REAL(),
-    "DOUBLE": types.Float(),
+    "DOUBLE": floats.Double(),
     **dict.fromkeys(["TINYINT", "UTINYINT", "SMALLINT"], types.SMALLINT()),
     **dict.fromkeys(["USMALLINT", "INTEGER"], types.INTEGER()),
     **dict.fromkeys(["UINTEGER", "BIGINT"], types.BIGINT()),
@@ -50,9 +51,15 @@ class NamedType(types.UserDefinedType):  # type: ignore[type-arg]
         return self.name
 
 
+class NamedInteger(arithmetic.WideInteger, NamedType):
+    cache_ok = True
+
+
 def parse_type(name: str) -> types.TypeEngine[Any]:
     if match := _DECIMAL_PATTERN.fullmatch(name):
         return types.DECIMAL(int(match[1]), int(match[2]))
+    if name in ("UBIGINT", "HUGEINT", "UHUGEINT"):
+        return NamedInteger(name)
     return _TYPES.get(name, NamedType(name))
 
 
@@ -100,6 +107,7 @@ _expansion: ContextVar[_Expansion] = ContextVar("expansion")  # Threads share a 
 class Compiler(base.PGCompiler):
     def __init__(self, *arguments: Any, **options: Any) -> None:
         self._operands: dict[str, Any] = {}  # The left side of `IN`, by its list's key
+        self._operand_texts: dict[str, str] = {}  # Its SQL, unless that has an expansion too
         self._unparenthesized_keys: set[str] = set()
         self._parameter_names: dict[str, str] = {}  # By their lower case
         super().__init__(*arguments, **options)
@@ -107,7 +115,18 @@ class Compiler(base.PGCompiler):
     def visit_binary(self, binary: Any, *arguments: Any, **options: Any) -> Any:
         if isinstance(binary.right, BindParameter) and binary.right.expanding:
             self._operands[binary.right.key] = binary.left
+            if "__[POSTCOMPILE_" not in (sql := self.process(binary.left, **options)):
+                self._operand_texts[binary.right.key] = sql
+        elif operators.is_comparison(binary.operator):
+            binary = floats.adapt_comparison(binary)
+        elif binary.operator is operators.mul:
+            options["factors"] = (*options.get("factors", ()), binary.left, binary.right)
         return super().visit_binary(binary, *arguments, **options)  # type: ignore[no-untyped-call]
+
+    def visit_expression_clauselist(self, clauselist: Any, **options: Any) -> Any:
+        if clauselist.operator is operators.mul:
+            options["factors"] = (*options.get("factors", ()), *clauselist.clauses)
+        return super().visit_expression_clauselist(clauselist, **options)  # type: ignore[no-untyped-call]
 
     def visit_bindparam(self, bindparam: Any, **options: Any) -> Any:  # type: ignore[override]
         """Leave the parentheses of an `IN` list to its expansion, since `IN $items` has none."""
@@ -164,6 +183,9 @@ class Compiler(base.PGCompiler):
         converted = values.convert_items(
             list(map(processor, items)) if processor else items, operand_type
         )
+        if operand is not None and floats.depends_on_operand_type(converted, operand_type):
+            operand_sql = self._operand_texts.get(parameter.key)
+            return [], floats.format_typed_list(converted, operand_sql)
         is_short = len(items) <= _ITEM_PARAMETER_COUNT_MAX
         # Only a literal or a parameter of its own takes the type of an operand that SQLAlchemy does
         # not know. In `text()`, a long list stays a parameter, which a tokenized column needs.
@@ -221,7 +243,9 @@ class Compiler(base.PGCompiler):
                 right = f"({self.process(divisor, **{**options, 'literal_execute': True})})"
                 if is_narrow:
                     return f"FLOOR({left} / {right})"
-                return arithmetic.format_integer_division(left, right)
+                return arithmetic.format_integer_division(
+                    left, right, checks_type=division_count == 1
+                )
         right = f"({self.process(binary.right, **options)})"
         operand_types = [get_storage_type(item.type) for item in (binary.left, binary.right)]
         if division_count == 1 or any(isinstance(item, types.Float) for item in operand_types):
@@ -235,13 +259,15 @@ class Compiler(base.PGCompiler):
         return f"round{self.function_argspec(function, **options)}"
 
     def visit_cast(self, cast: Any, **options: Any) -> Any:
-        target = get_storage_type(cast.type)
-        is_decimal = isinstance(target, types.Numeric) and not isinstance(target, types.Float)
-        if not is_decimal or target.precision is not None:
+        factors = options.pop("factors", ())
+        if not arithmetic.is_unscaled_cast(cast):
             return super().visit_cast(cast, **options)  # type: ignore[no-untyped-call]
         sql = f"({self.process(cast.clause, **options)})"
         is_rounded = options.get("rounded_operand") is cast
-        return arithmetic.format_numeric_cast(sql, cast.clause, is_rounded=is_rounded)
+        factor_count = max(sum(map(arithmetic.is_unscaled_cast, factors)), 1)
+        return arithmetic.format_numeric_cast(
+            sql, cast.clause, is_rounded=is_rounded, factor_count=factor_count
+        )
 
     def visit_alias(self, alias: Any, *arguments: Any, **options: Any) -> Any:
         sql = super().visit_alias(alias, *arguments, **options)  # type: ignore[no-untyped-call]

@@ -1,6 +1,5 @@
 """A cursor: submits one statement at a time, and holds its complete result."""
 
-import sys
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from itertools import chain, islice
@@ -21,6 +20,7 @@ from consentry.dbapi.errors import (
     ProgrammingError,
     translate_errors,
 )
+from consentry.dbapi.polars_support import register_with_polars
 from consentry.dbapi.types import TypeCode
 from consentry.model.errors import ConsentryError
 from consentry.model.sql import split_at_token
@@ -54,7 +54,7 @@ class Cursor:
         self._table: pyarrow.Table | None = None
         self._rows: Iterator[Row] = iter(())
         self._is_closed = False
-        _register_with_polars()
+        register_with_polars()
 
     def __enter__(self) -> Self:
         return self
@@ -154,19 +154,6 @@ class Cursor:
                     f"in the SQL, or use cursor.run.fetch_result(): {error}"
                 ) from error
         return zip(*columns, strict=True)
-
-
-def _register_with_polars() -> None:
-    """Polars infers an unlisted driver's struct types from 100 rows, and loses later values."""
-    if module := sys.modules.get("polars.io.database._arrow_registry"):
-        properties = {
-            "fetch_all": "_fetch_polars_frames",
-            "fetch_batches": "_fetch_polars_frames",
-            "exact_batch_size": True,
-            "repeat_batch_calls": False,
-            "minimum_version": None,
-        }
-        module.ARROW_DRIVER_REGISTRY.setdefault("consentry", [properties])
 
 
 def _check_times(column: pyarrow.Array) -> None:

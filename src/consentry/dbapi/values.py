@@ -39,12 +39,12 @@ def convert_items(values: Sequence[Any], operand_type: Any, *, is_field: bool = 
     has_text = {isinstance(item, str) for item in items if item is not None}
     if len(has_text) > 1 and isinstance(operand_type, types.String | types.NullType):
         raise exc.CompileError("an IN list must not mix text with other types")
-    numbers = [_convert_float(item) if isinstance(item, float) else item for item in items]
+    numbers = [convert_float(item) if isinstance(item, float) else item for item in items]
     has_double = any(isinstance(item, float) for item in numbers)
     if not has_double:
         return numbers
     if isinstance(operand_type, types.REAL) and is_field:  # A tuple would compare text as text.
-        return [_round_to_float32(item) if _is_finite_number(item) else item for item in items]
+        return [round_to_float32(item) if _is_finite_number(item) else item for item in items]
     if isinstance(operand_type, types.REAL):  # Text takes the operand's type, FLOAT or DOUBLE.
         return [str(item) if _is_finite_number(item) else item for item in items]
     if isinstance(operand_type, types.Float):
@@ -62,14 +62,14 @@ def _is_finite_number(value: Any) -> bool:
     return type(value) in (int, float, Decimal) and math.isfinite(value)
 
 
-def _round_to_float32(value: Any) -> float:
+def round_to_float32(value: Any) -> float:
     """A value beyond the range of FLOAT stays as it is, and so matches no FLOAT."""
     with numpy.errstate(over="ignore", under="ignore"):
         rounded = float(numpy.float32(value))
     return rounded if rounded and math.isfinite(rounded) else float(value)
 
 
-def _convert_float(value: float) -> int | Decimal | float:
+def convert_float(value: float) -> int | Decimal | float:
     """Return an integer or a decimal with the digits of `value`, unless it is too large or small.
 
     Those adapt to a FLOAT or BIGINT operand, whereas a DOUBLE would convert the operand.

@@ -244,20 +244,61 @@ def test_floor_division_is_total_unless_it_may_overflow(divisor, is_safe):
     assert _is_quotient_decrement(difference) is is_safe
 
 
-@pytest.mark.xfail(strict=True, reason="The float is compared as a DOUBLE")
-def test_float_column_equals_a_python_float(connection, columns):
+@pytest.mark.parametrize("declared_type", [sqlalchemy.REAL, sqlalchemy.Float, None])
+def test_float_column_equals_a_python_float(connection, columns, declared_type):
+    weight, ratio = (sqlalchemy.column(name, declared_type) for name in ("weight", "ratio"))
+    for condition, expected_ids in [
+        (weight == 0.1, [0]),
+        (weight == 2.3, [1]),  # From the cache
+        (weight == ROWS[0]["weight"], [0]),
+        (weight != 0.1, [1, 2]),
+        (weight <= numpy.float64(0.1), [0]),
+        (sqlalchemy.literal(2.3) <= weight, [1]),
+        (weight.between(0.05, 0.1), [0]),
+        (weight.is_not_distinct_from(bindparam("bound", 0.1)), [0]),
+        (ratio == 0.30000000000000004, [1]),
+        (ratio == 1e-300, [2]),
+    ]:
+        assert select_ids(connection, columns, condition) == expected_ids
+
+
+def test_float_keeps_its_value_beside_other_operands(connection, columns):
     assert select_ids(connection, columns, columns.weight == 0.1) == [0]
+    assert select_ids(connection, columns, func.abs(columns.card) > 1.2345678901234567e-7) == [
+        0,
+        1,
+        2,
+    ]
+    is_heavy = columns.weight > 0.1
+    assert sorted(connection.scalars(select(func.count(), is_heavy).group_by(is_heavy))) == [1, 2]
+    assert connection.scalar(select(columns.weight * 0.1).where(columns.id == 2)) == 0.05
 
 
-@pytest.mark.xfail(strict=True, reason="A list with a float beyond BIGINT is compared as DOUBLE")
 def test_float_column_matches_a_list_with_a_large_float(connection, columns):
-    assert select_ids(connection, columns, func.abs(columns.weight).in_([0.1, 1e30])) == [0]
+    for name, items, expected_ids in [
+        ("weight", [0.1, 1e30], [0]),
+        ("weight", [2.3, 1e300, 1e-30, 7], [1]),
+        ("ratio", [0.1, 1e30, 1e-300], [0, 2]),
+        ("score", [8, 1e30], [1]),
+    ]:
+        assert select_ids(connection, columns, func.abs(columns[name]).in_(items)) == expected_ids
 
 
-@pytest.mark.xfail(strict=True, reason="`//` by a literal trusts a column's declared Integer type")
-def test_floor_division_of_a_decimal_declared_as_integer(connection, columns):
-    quotient = sqlalchemy.column("rate", sqlalchemy.Integer) // 2
-    assert connection.scalar(select(quotient).where(columns.id == 2)) == -4
+@pytest.mark.parametrize("name", ["rate", "ratio", "weight"])
+def test_floor_division_of_a_decimal_declared_as_integer(connection, columns, name):
+    dividend = sqlalchemy.column(name, sqlalchemy.Integer)
+    statement = select(dividend // 2, dividend // -2, dividend // 1 // 3, columns.id)
+    assert connection.execute(statement.order_by(columns.id)).all() == [
+        (*(Fraction(row[name]) // divisor for divisor in (2, -2, 3)), row["id"]) for row in ROWS
+    ]
+
+
+def test_floor_division_of_a_wide_decimal_declared_as_integer_is_refused(connection, columns):
+    dividend = sqlalchemy.column("wide", sqlalchemy.BigInteger)
+    for quotient in (dividend // 10, dividend // 10 // 10):
+        with pytest.raises(sqlalchemy.exc.ProgrammingError) as caught:
+            connection.execute(select(quotient, columns.id))
+        assert "declare it as numeric" in str(caught.value.orig).splitlines()[0].lower()
 
 
 def test_floor_division_of_a_double_has_no_remainder_error(connection, columns):
@@ -383,10 +424,30 @@ def test_polars_reads_values_after_the_first_rows(driver, expression):
     assert (len(frames), polars.concat(frames).equals(expected)) == (2, True)
 
 
-@pytest.mark.xfail(strict=True, reason="Polars infers SQLAlchemy's struct types from 100 rows")
 def test_polars_reads_late_struct_fields_through_sqlalchemy(connection):
     sql = "SELECT [{'n': CASE WHEN id > 120 THEN 'a' END}] FROM alliance.numbers ORDER BY id"
     assert polars.read_database(sql, connection).row(-1) == ([{"n": "a"}],)
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "{'n': CASE WHEN id > 120 THEN 18446744073709551615::UBIGINT ELSE 1 END}",
+        "{'n': CASE WHEN id > 120 THEN 1.5 END, 'm': [id / 7]}",
+        "CASE WHEN id > 120 THEN {'n': {'time': TIMESTAMPTZ '2026-01-01'}} END",
+        "array_value({'n': CASE WHEN id > 120 THEN 'a' END})",
+    ],
+)
+def test_polars_reads_the_same_structs_through_sqlalchemy(driver, connection, expression):
+    sql = f"SELECT {expression} AS value FROM alliance.numbers ORDER BY id"
+    expected = polars.read_database(sql, driver)
+    assert polars.read_database(sql, connection.engine).equals(expected)
+
+
+@pytest.mark.parametrize("expression", ["MAP {id: {'n': id}}", "{'n': MAP {id: id}}"])
+def test_polars_refuses_a_struct_with_a_map_through_sqlalchemy(connection, expression):
+    with pytest.raises(dbapi.NotSupportedError, match=r"consentry\.dbapi\.connect"):
+        polars.read_database(f"SELECT {expression} FROM alliance.numbers", connection)
 
 
 @pytest.mark.parametrize(
@@ -430,25 +491,21 @@ def test_array_parameter_that_would_change_is_refused(driver, array):
         driver.cursor().execute("SELECT $items FROM alliance.events", {"items": array})
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=sqlalchemy.exc.DBAPIError,
-    reason="The list's DECIMAL type has too few integer digits for the BIGINT",
-)
 def test_large_bigint_matches_a_list_with_a_float_of_many_decimals(connection, columns):
     assert select_ids(connection, columns, columns.card.in_([5, 1.2345678901234567e-7])) == []
+    for operand in (columns.card, func.nullif(columns.card, 0)):
+        condition = operand.not_in([CARD, 1.2345678901234567e-7])
+        assert select_ids(connection, columns, condition) == [1, 2]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=sqlalchemy.exc.DBAPIError, reason="The product's scale exceeds 38"
-)
 def test_product_of_two_unscaled_casts_to_numeric_is_computed(connection, columns):
     factor = cast(columns.ratio, Numeric)
     assert connection.scalar(select(factor * factor).where(columns.id == 0)) == Decimal("0.01")
+    statement = select(factor * 2 * factor * factor).where(columns.id == 0)
+    assert connection.scalar(statement) == Decimal("0.002")
+    with pytest.raises(sqlalchemy.exc.OperationalError, match="execution_failed"):
+        connection.scalar(select(factor * factor).where(columns.id == 1))  # It has 17 decimals.
 
 
-@pytest.mark.xfail(
-    strict=True, raises=sqlalchemy.exc.DBAPIError, reason="`// 1` fails on UBIGINT 2**64 - 1"
-)
 def test_floor_division_of_the_largest_ubigint_by_one_is_exact(connection, columns):
     assert connection.scalar(select(columns.unsigned // 1).where(columns.id == 0)) == 2**64 - 1

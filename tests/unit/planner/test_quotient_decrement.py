@@ -66,3 +66,15 @@ def test_constant_that_casts_can_change_is_not_total(operand_name):
     assert find_partial_operation(expression) is None
     assert find_partial_operation(changed) == changed
     assert has_partial_operation(changed)
+
+
+@pytest.mark.parametrize(
+    ("column_type", "divisor", "is_total"),
+    [("BIGINT", 2, True), ("BIGINT", 1, False), ("UBIGINT", 2, False), ("DOUBLE", 2, False)],
+)
+def test_truncated_quotient_is_total_only_if_the_integer_is(column_type, divisor, is_total):
+    expression = create_decrement(column_type, divisor, None)
+    quotient, flag = expression.children
+    truncated = Expression("function", column_type, "trunc", (quotient,))
+    expression = replace(expression, children=(truncated, flag))
+    assert (find_partial_operation(expression) is None) == is_total

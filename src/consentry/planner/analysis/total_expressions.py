@@ -131,6 +131,7 @@ def has_uniform_cost(expression: Expression) -> bool:
         expression.kind == "cast"
         or name in _UNIFORM_OPERATIONS
         or _is_quotient_decrement(expression)
+        or _is_integer_truncation(expression)
         or (name in _UNARY_FUNCTIONS and len(children) == 1)
         or (name == "COALESCE" and not get_column_indexes(*children[1:]))  # It tests only for NULL
     )
@@ -226,9 +227,20 @@ def _is_total_operation(expression: Expression, digit_count_max: int) -> bool:
         return all(item.kind == "constant" and pattern.fullmatch(item.name) for item in others)
     if name == "-":
         return _is_quotient_decrement(expression)
+    if name == "trunc":
+        return _is_integer_truncation(expression)
     if name in _DATE_PARTS:
         return name in _list_defined_parts(children[0].type)
     return name in _FUNCTIONS or (name in _DOUBLE_FUNCTIONS and expression.type == "DOUBLE")
+
+
+def _is_integer_truncation(expression: Expression) -> bool:
+    """Match `trunc(x)` of an integer, which is `x`."""
+    return (
+        (expression.kind, expression.name) == ("function", "trunc")
+        and expression.type in INTEGER_TYPES
+        and [child.type for child in expression.children] == [expression.type]
+    )
 
 
 def _is_quotient_decrement(expression: Expression) -> bool:
@@ -237,6 +249,8 @@ def _is_quotient_decrement(expression: Expression) -> bool:
     if not is_signed or expression.name != "-" or len(expression.children) != 2:
         return False
     quotient, decrement = map(strip_casts, expression.children)
+    if _is_integer_truncation(quotient):
+        (quotient,) = quotient.children
     if (quotient.kind, quotient.name, decrement.type) != ("function", "//", "BOOLEAN"):
         return False
     divisor = strip_casts(quotient.children[1])
