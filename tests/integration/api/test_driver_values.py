@@ -262,6 +262,14 @@ def test_float_column_equals_a_python_float(connection, columns, declared_type):
         assert select_ids(connection, columns, condition) == expected_ids
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="1e30 is no decimal, so a DOUBLE")
+def test_untyped_float_expression_equals_a_large_float(connection, columns):
+    operand = func.coalesce(
+        func.nullif(columns.weight, columns.weight), cast(1e30, sqlalchemy.REAL)
+    )
+    assert select_ids(connection, columns, func.abs(operand) == 1e30) == [0, 1, 2]
+
+
 def test_float_keeps_its_value_beside_other_operands(connection, columns):
     assert select_ids(connection, columns, columns.weight == 0.1) == [0]
     assert select_ids(connection, columns, func.abs(columns.card) > 1.2345678901234567e-7) == [
