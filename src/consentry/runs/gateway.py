@@ -11,7 +11,7 @@ from consentry.consent.resources.data import EngineResources
 from consentry.contracts.drafts import draft_to_document
 from consentry.contracts.parameters import create_parameters
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
-from consentry.model.encoding import compute_digest, decode
+from consentry.model.encoding import compute_digest
 from consentry.model.errors import (
     InvalidContractError,
     NotFoundError,
@@ -27,15 +27,15 @@ from consentry.runs.coordination import Coordinator, RunReport, create_not_recip
 from consentry.runs.drafting import Drafter
 from consentry.runs.driver import commit_outcome
 from consentry.runs.explanation import explain_contract
-from consentry.runs.listing import ListReceivedRuns, ReceivedRuns, matches_search, select_newest
-from consentry.runs.recipient_index import RUN_TOPIC, index_run
+from consentry.runs.listing import Cursor, ListReceivedRuns, RunListing
+from consentry.runs.recipient_index import index_run
 from consentry.runs.refusals import add_later_refusals
 from consentry.runs.schedules import Schedules
 from consentry.runs.sequences import ListContractRuns, RunSequences
 from consentry.runs.submissions import Submission, Submissions
 from consentry.runtime.tasks import gather_or_cancel
 from consentry.wire.contract import ContractDraft, is_recipient
-from consentry.wire.runs import Outcome, RunRecord, get_requester, get_run_key
+from consentry.wire.runs import Outcome, RunRecord, get_requester
 from consentry.wire.storage import Catalog
 from consentry.wire.views import Explanation, RunEvent, RunSequence, RunStatus
 
@@ -57,14 +57,14 @@ class Gateway:
         self._catalogs = catalogs
         self._drafter = drafter
         self._submissions = Submissions(resources, contracts, coordinator)
-        self._received_runs = ReceivedRuns(resources, coordinator)
+        self._listing = RunListing(resources, coordinator)
         self._sequences = RunSequences(resources, contracts, coordinator)
         self.schedules = Schedules(resources, contracts, coordinator, self._submissions)
 
     def start(self) -> None:
         self._sequences.start()
         self.schedules.start()
-        self._received_runs.start()
+        self._listing.start()
 
     async def list_catalogs(self, members: Sequence[str] | None = None) -> list[Catalog]:
         roster = self._resources.environment.roster
@@ -171,34 +171,20 @@ class Gateway:
         return report
 
     async def list_runs(
-        self,
-        user: User,
-        cursor: tuple[float, str] | None = None,
-        limit: int = 100,
-        search: str = "",
-    ) -> tuple[list[RunStatus], list[str]]:
+        self, user: User, cursor: Cursor | None = None, limit: int = 100, search: str = ""
+    ) -> tuple[list[RunStatus], list[str], Cursor | None]:
         """Return an analyst's own and received runs; for an officer or auditor, the member's.
 
-        Also returns the members that did not answer.
+        Also returns the members that did not answer, and the cursor of the next page, if any.
         """
-        runs: list[RunRecord] = []
-        async for page in self._resources.iter_pages(
-            RUN_TOPIC,
-            subject=None if _may_supervise(user) else user.name,
-            cursor=cursor and (cursor[0], get_run_key(cursor[1])),
-            is_descending=True,
-        ):
-            decoded = (decode(record.value, RunRecord) for record in page)
-            runs += [run for run in decoded if matches_search(run, search)]
-            if len(runs) >= limit:
-                break
-        reports = await gather_or_cancel(self._get_report(user, run.run_id) for run in runs[:limit])
-        unavailable_members: list[str] = []
-        if "analyst" in user.roles:
-            request = ListReceivedRuns(user.name, cursor, limit, search)
-            received, unavailable_members = await self._received_runs.list_reports(request)
-            reports = select_newest(reports + received, limit)
-        return await add_later_refusals(self._resources, reports), unavailable_members
+        user.require_role("analyst", "officer", "auditor")
+        page, unavailable_members = await self._listing.list_reports(
+            ListReceivedRuns(user.name, cursor, limit, search),
+            includes_all_users=_may_supervise(user),
+            includes_received="analyst" in user.roles,
+        )
+        statuses = await add_later_refusals(self._resources, page.reports)
+        return statuses, unavailable_members, page.cursor
 
     async def cancel(
         self, user: User, run_id: str, request_outcome: RequestOutcome = UNRECORDED

@@ -1,20 +1,29 @@
-"""Finds the runs that name a user as a recipient, at every member."""
+"""Finds a user's own runs, and those that name the user as a recipient at every member."""
 
 import asyncio
-from collections.abc import Sequence
+import math
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from typing import Annotated
 
-from msgspec import Meta
+from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from consentry.consent.resources.peers import PeerResources
+from consentry.ledger.interface import Record
+from consentry.model.encoding import decode
+from consentry.model.errors import UnavailableError
 from consentry.runs.coordination import Coordinator, RunReport, hide_parameters
-from consentry.runs.recipient_index import RECIPIENT_TOPIC, complete_index, get_index_key
+from consentry.runs.recipient_index import RECIPIENT_TOPIC, RUN_TOPIC, complete_index, get_index_key
 from consentry.runtime.tasks import gather_or_cancel
 from consentry.transport.interface import ConcurrencyLimit, Peer, Request
 from consentry.wire.api import PAGE_SIZE_MAX
-from consentry.wire.runs import RunRecord, get_requester
+from consentry.wire.runs import RunRecord, get_requester, get_run_key
 
 _TIMEOUT_SECONDS = 3.0
+SCAN_RECORD_COUNT = 1000  # Per index and request to a member
+SEARCH_SECONDS = 2.0  # A listing starts no further scan after this time, and returns a cursor.
+_PAGE_SIZE = 250
 
 Cursor = tuple[float, str]  # The submission time and the id of a run
 
@@ -32,76 +41,165 @@ class ListReceivedRuns(Request[list[RunReport]], frozen=True):
         return ConcurrencyLimit("searches of runs" if self.search else "listings of runs", 8)
 
 
+class RunPage(Struct, frozen=True):
+    reports: list[RunReport]  # Newest first
+    cursor: Cursor | None = None  # If set, the runs before it have not been searched.
+
+
+class ScanReceivedRuns(Request[RunPage], frozen=True):
+    """Like `ListReceivedRuns`, but it reads at most `SCAN_RECORD_COUNT` runs of each index."""
+
+    tag = "ScanReceivedRuns"
+    query: ListReceivedRuns
+
+    def get_concurrency_limit(self) -> ConcurrencyLimit:
+        return self.query.get_concurrency_limit()
+
+
+# Returns the first page of a query, or None if its member does not answer
+_Scan = Callable[[ListReceivedRuns], Awaitable[RunPage | None]]
+
+
 def matches_search(run: RunRecord, search: str) -> bool:
     text = "\n".join((run.title, run.case_reference, run.run_id, run.public_contract_id))
     return search.strip().casefold() in text.casefold()
 
 
-def select_newest(reports: Sequence[RunReport], limit: int) -> list[RunReport]:
-    unique = {(item.status.submitted_at, item.status.run_id): item for item in reports}
-    return [unique[position] for position in sorted(unique, reverse=True)[:limit]]
+def merge_pages(pages: Sequence[RunPage], limit: int) -> RunPage:
+    """Return the newest `limit` runs of the period that each of `pages` has searched."""
+    cursor = max((page.cursor for page in pages if page.cursor), default=None)
+    reports = {
+        (item.status.submitted_at, item.status.run_id): item
+        for page in pages
+        for item in page.reports
+    }
+    positions = sorted((item for item in reports if not cursor or item >= cursor), reverse=True)
+    if len(positions) >= limit:
+        cursor = positions[limit - 1]
+    return RunPage([reports[position] for position in positions[:limit]], cursor)
 
 
-class ReceivedRuns:
+async def _repeat_scan(scan: _Scan, query: ListReceivedRuns, seconds: float) -> RunPage | None:
+    """Follow the cursors of `scan` for `seconds`. Return None if its first call does."""
+    get_time = asyncio.get_running_loop().time
+    deadline, page = get_time() + seconds, await scan(query)
+    while page and page.cursor and len(page.reports) < query.limit and get_time() < deadline:
+        remainder = replace(query, cursor=page.cursor, limit=query.limit - len(page.reports))
+        if (next_page := await scan(remainder)) is None:
+            break
+        page = RunPage(page.reports + next_page.reports, next_page.cursor)
+    return page
+
+
+class RunListing:
     def __init__(self, resources: PeerResources, coordinator: Coordinator) -> None:
         self._resources = resources
         self._coordinator = coordinator
         self._completion: asyncio.Task[None] | None = None
 
     def start(self) -> None:
-        self._resources.transport.register(ListReceivedRuns, self._handle_request)
+        self._resources.transport.register(ListReceivedRuns, self._handle_listing)
+        self._resources.transport.register(ScanReceivedRuns, self._handle_scan)
 
-    async def list_reports(self, request: ListReceivedRuns) -> tuple[list[RunReport], list[str]]:
-        """Return up to `request.limit` runs of each member, and the members that did not answer."""
+    async def list_reports(
+        self, query: ListReceivedRuns, *, includes_all_users: bool, includes_received: bool
+    ) -> tuple[RunPage, list[str]]:
+        """Return a page of the runs of `query.user`, and the members that did not answer."""
         resources = self._resources
-        others = [
-            item.name for item in resources.environment.roster if item.name != resources.member
+        scans: list[_Scan] = [
+            partial(self._scan_submitted_runs, None if includes_all_users else query.user)
         ]
-        replies = await resources.poll_members(dict.fromkeys(others, request), _TIMEOUT_SECONDS)
-        replies[resources.member] = await self._list_own_reports(resources.member, request)
-        reports = [
-            item
-            for member, reply in replies.items()
-            for item in reply
-            if get_requester(item.status.run_id) == member
-        ]
-        return reports, [member for member in others if member not in replies]
+        others: list[str] = []
+        if includes_received:
+            others += (m.name for m in resources.environment.roster if m.name != resources.member)
+            scans.append(partial(self._scan_received_runs, resources.member))
+        scans = [*(partial(self._fetch_page, member) for member in others), *scans]
+        pages = await gather_or_cancel(_repeat_scan(item, query, SEARCH_SECONDS) for item in scans)
+        unavailable = [member for member, page in zip(others, pages, strict=False) if page is None]
+        return merge_pages([page for page in pages if page is not None], query.limit), unavailable
 
-    async def _handle_request(self, peer: Peer, request: ListReceivedRuns) -> list[RunReport]:
-        return list(map(hide_parameters, await self._list_own_reports(peer.member, request)))
+    async def _fetch_page(self, member: str, query: ListReceivedRuns) -> RunPage | None:
+        poll_members, get_time = self._resources.poll_members, asyncio.get_running_loop().time
+        deadline = get_time() + _TIMEOUT_SECONDS
+        page = (await poll_members({member: ScanReceivedRuns(query)}, _TIMEOUT_SECONDS)).get(member)
+        if page is None and (seconds := deadline - get_time()) > 0:  # It may be at version 6.
+            reports = (await poll_members({member: query}, seconds)).get(member)
+            page = None if reports is None else RunPage(reports)
+        if page is None or (page.cursor and query.cursor and page.cursor >= query.cursor):
+            return None
+        reports = [item for item in page.reports if get_requester(item.status.run_id) == member]
+        return RunPage(reports, page.cursor)
 
-    async def _list_own_reports(self, member: str, request: ListReceivedRuns) -> list[RunReport]:
+    async def _handle_scan(self, peer: Peer, request: ScanReceivedRuns) -> RunPage:
+        page = await self._scan_received_runs(peer.member, request.query)
+        return RunPage(list(map(hide_parameters, page.reports)), page.cursor)
+
+    async def _handle_listing(self, peer: Peer, request: ListReceivedRuns) -> list[RunReport]:
+        """A caller at version 6 takes a short reply for the end of the list."""
+        scan = partial(self._scan_received_runs, peer.member)
+        page = await _repeat_scan(scan, request, _TIMEOUT_SECONDS)
+        if page is None or (page.cursor and len(page.reports) < request.limit):
+            raise UnavailableError(f"the search has not ended within {_TIMEOUT_SECONDS} s")
+        return list(map(hide_parameters, page.reports))
+
+    async def _scan_submitted_runs(self, user: str | None, query: ListReceivedRuns) -> RunPage:
+        async def load_run(record: Record) -> RunRecord:
+            return decode(record.value, RunRecord)
+
+        return await self._scan_index(RUN_TOPIC, user, get_run_key, load_run, None, query)
+
+    async def _scan_received_runs(self, member: str, query: ListReceivedRuns) -> RunPage:
         if self._completion is None or self._completion.done():
             self._completion = self._resources.tasks.start(complete_index(self._resources))
         await asyncio.shield(self._completion)  # A long history outlasts the caller's timeout.
-        recipient = f"{member}/{request.user}"
-        lists = await gather_or_cancel(
-            self._search_index(subject, recipient, request) for subject in (member, recipient)
-        )
-        return select_newest([item for reports in lists for item in reports], request.limit)
 
-    async def _search_index(
-        self, subject: str, recipient: str, request: ListReceivedRuns
-    ) -> list[RunReport]:
-        cursor = request.cursor and (request.cursor[0], get_index_key(request.cursor[1]))
+        async def load_run(record: Record) -> RunRecord:
+            run_id = record.key.removeprefix(get_index_key("")).split()[0]
+            return await self._coordinator.get_run(run_id)
+
+        recipient = f"{member}/{query.user}"
+        pages = await gather_or_cancel(
+            self._scan_index(RECIPIENT_TOPIC, subject, get_index_key, load_run, recipient, query)
+            for subject in (member, recipient)
+        )
+        return merge_pages(pages, query.limit)
+
+    async def _scan_index(
+        self,
+        topic: str,
+        subject: str | None,
+        get_key: Callable[[str], str],
+        load_run: Callable[[Record], Awaitable[RunRecord]],
+        recipient: str | None,
+        query: ListReceivedRuns,
+    ) -> RunPage:
+        """Return the matches among the next `SCAN_RECORD_COUNT` runs that `recipient` may see."""
+        coordinator, cursor, record_count = self._coordinator, query.cursor, 0
         reports: list[RunReport] = []
-        while len(reports) < request.limit:
+        while True:
+            page_size = _PAGE_SIZE if query.search or record_count else min(query.limit, _PAGE_SIZE)
             records = await self._resources.ledger.list_records(
-                RECIPIENT_TOPIC,
+                topic,
                 subject=subject,
-                cursor=cursor,
-                limit=request.limit,
+                cursor=cursor and (cursor[0], get_key(cursor[1])),
+                limit=page_size,
                 is_descending=True,
             )
-            run_ids = [item.key.removeprefix(get_index_key("")).split()[0] for item in records]
-            runs = await gather_or_cancel(map(self._coordinator.get_run, run_ids))
-            page = await gather_or_cancel(
-                self._coordinator.get_report(run.run_id, request.user, 0.0)
-                for run in runs
-                if matches_search(run, request.search)
-            )
-            reports += [item for item in page if self._coordinator.is_visible(item, recipient)]
-            if len(records) < request.limit:
-                break
-            cursor = records[-1].time, records[-1].key
-        return reports
+            runs = [await load_run(record) for record in records]
+            matches = [run for run in runs if matches_search(run, query.search)]
+            while matches and (count := query.limit - len(reports)):
+                selected, matches = matches[:count], matches[count:]
+                page = await gather_or_cancel(
+                    coordinator.get_report(run.run_id, query.user, 0.0) for run in selected
+                )
+                reports += (
+                    r for r in page if not recipient or coordinator.is_visible(r, recipient)
+                )
+            if len(records) < page_size or len(reports) == query.limit:
+                return merge_pages([RunPage(reports)], query.limit)
+            cursor = runs[-1].submitted_at, runs[-1].run_id
+            if (record_count := record_count + len(records)) >= SCAN_RECORD_COUNT:
+                # The cursor omits the id, since `recipient` may not see that run.
+                end = math.nextafter(cursor[0], math.inf), ""
+                return merge_pages([RunPage(reports, end)], query.limit)
+            await asyncio.sleep(0)  # Local reads do not yield to the event loop

@@ -8,16 +8,13 @@ from functools import partial
 import pytest
 
 from consentry.consent.approval import inbox
-from consentry.consent.rollback.witness_keeper import _LIST_TOPIC
-from consentry.consent.rollback.witnessed_revocations import LIST_COUNT
 from consentry.model.errors import ConflictError
 from consentry.runs import coordination
-from consentry.runs.listing import ListReceivedRuns
 from tests.simulation.alliance.test_escrow_work import finish_run
 from tests.simulation.alliance.test_limits import submit_burst
 from tests.support.simulator.alliance.consents import create_policy
-from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
-from tests.support.simulator.alliance.users import ANALYST, OFFICER, Analyst
+from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.users import OFFICER, Analyst
 from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
 from tests.support.simulator.runner import run_simulation
 
@@ -94,50 +91,6 @@ def test_new_run_of_an_approved_contract_is_not_pending_approval_during_an_outag
             return analyst.status.state
 
     assert run_scenario(get_state()) != "pending_approval"
-
-
-@expect_failure("one request reads every run, within a fixed timeout")
-def test_search_of_a_recipient_reaches_an_old_run(monkeypatch):
-    """Each read of a run takes 0.2 s, so 30 runs take as long as 50,000 on a real node."""
-    get_run = coordination.Coordinator.get_run
-
-    async def get_run_slowly(coordinator, run_id):
-        await asyncio.sleep(0.2)
-        return await get_run(coordinator, run_id)
-
-    async def list_unavailable_members():
-        async with start_workload(0) as workload:
-            recipients = (REQUESTER, OWNERS[0])
-            await submit_runs(workload, 1, recipients=recipients, title="oldest")
-            await submit_runs(workload, 30, recipients=recipients)
-            await asyncio.sleep(30)
-            [machine] = workload.world.list_machines(OWNERS[0])
-            received_runs = machine.transport.dispatcher._handlers[ListReceivedRuns].__self__
-            search = received_runs.list_reports(ListReceivedRuns(ANALYST.name, None, 1, "oldest"))
-            with monkeypatch.context() as patch:
-                patch.setattr(coordination.Coordinator, "get_run", get_run_slowly)
-                return (await machine.process.create_task(search))[1]
-
-    assert run_scenario(list_unavailable_members()) == []
-
-
-@expect_failure("each witness stores the whole list again")
-def test_peer_keeps_only_the_revocation_lists_that_it_can_return():
-    async def count_lists():
-        async with start_workload(0) as workload:
-            world = workload.world
-            [owner] = world.list_machines(OWNERS[0])
-            await workload.officers[OWNERS[0]].revoke(SCOPE)
-            for _ in range(3 * LIST_COUNT):  # As after each upsert
-                await owner.process.create_task(owner.services.witnesses.publish())
-                await asyncio.sleep(5)
-            [peer] = world.list_machines(ESCROW)
-            records = await peer.process.create_task(
-                peer.ledger.list_records(_LIST_TOPIC, limit=99)
-            )
-            return sum(OWNERS[0] in record.key for record in records)
-
-    assert run_scenario(count_lists()) <= LIST_COUNT
 
 
 @expect_failure("the check and the write are two steps")

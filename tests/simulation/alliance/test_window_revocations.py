@@ -40,7 +40,7 @@ def test_schedule_ends_only_if_its_standing_contract_is_revoked(is_parent, monke
             revoked_id = parent_id if is_parent else first.status.executed_contract_id
             await workload.officers[OWNER].revoke(Scope("contract", revoked_id))
             await asyncio.sleep(40)
-            runs, _ = await call_services(
+            runs, *_ = await call_services(
                 workload, REQUESTER, lambda node: node.gateway.list_runs(ANALYST)
             )
             (schedule,) = await call_services(
@@ -152,7 +152,7 @@ def test_revocation_of_the_rule_of_one_window_ends_no_schedule():
             await apply_policy(workload.world, OWNER, 1, rules=[rule | item for item in rules])
             await workload.officers[OWNER].revoke(Scope("rule", "second"))
             await asyncio.sleep(40)
-            runs, _ = await call_services(
+            runs, *_ = await call_services(
                 workload, REQUESTER, lambda node: node.gateway.list_runs(ANALYST)
             )
             outcomes = [item.reason or item.state for item in reversed(runs)]

@@ -13,7 +13,7 @@ from consentry.consent.invalidation.deletion_reports import ReportDeletion
 from consentry.consent.messages import DeleteDerivedData, ListDependencies, ListHoldings
 from consentry.model.errors import OverloadedError, UnavailableError
 from consentry.model.identity import NodeId
-from consentry.runs.listing import ListReceivedRuns
+from consentry.runs.listing import ListReceivedRuns, ScanReceivedRuns
 from consentry.runtime.tasks import retry_while_unavailable
 from consentry.transport.background_calls import RETRY_SECONDS_MAX, BackgroundCalls
 from consentry.transport.dispatch import Dispatcher
@@ -34,6 +34,7 @@ LIMITED_REQUESTS = [
     ListHoldings(None, 1, ("id",)),
     ListReceivedRuns("user", None, 1),
     ListReceivedRuns("user", None, 1, "text"),
+    ScanReceivedRuns(ListReceivedRuns("user", None, 1)),
     PreviewDeliveries((("id", (), "escrow"),) * 2),
     PreviewApprovals(("id",) * 2),
     ReportDeletion(()),

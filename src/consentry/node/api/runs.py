@@ -6,7 +6,7 @@ from consentry.contracts.drafts import draft_to_document
 from consentry.contracts.repetition import DraftForm, create_form, restore_draft
 from consentry.model.encoding import compute_digest
 from consentry.node.api.contract_ids import resolve_contract_id
-from consentry.node.api.routing import Call, Limit, Router, create_page, parse_cursor
+from consentry.node.api.routing import Call, Limit, Router, format_cursor, parse_cursor
 from consentry.wire.api import Name, Page, StartRunRequest, WaitSeconds
 from consentry.wire.contract import ContractDraft
 from consentry.wire.storage import Catalog
@@ -103,11 +103,12 @@ async def list_runs(
 ) -> Page[RunStatus]:
     """List the user's runs and those that name the user as a recipient, newest first.
 
-    `search` is a part of a title, case reference, run id or contract id.
+    `search` is a part of a title, case reference, run id or contract id. A page of a long history
+    can have fewer than `limit` runs, or none, and still have a `next_cursor`.
     """
     gateway = call.context.services.gateway
-    runs, unavailable = await gateway.list_runs(call.user, parse_cursor(cursor), limit, search)
-    return create_page(runs, limit, lambda run: (run.submitted_at, run.run_id), unavailable)
+    runs, unavailable, end = await gateway.list_runs(call.user, parse_cursor(cursor), limit, search)
+    return Page(runs, None if end is None else format_cursor(end), tuple(unavailable))
 
 
 @router.route("GET", "/v1/runs/{run_id}")

@@ -99,7 +99,7 @@ async def stop_while_firing(seed):
         analysts = await _follow_runs(workload, first)
         await stops[0]
         await asyncio.sleep(20)
-        runs, _ = await _call_requester(workload, lambda node: node.gateway.list_runs(ANALYST))
+        runs, *_ = await _call_requester(workload, lambda node: node.gateway.list_runs(ANALYST))
         world.require(len(runs) == len(analysts), "P4", "a run started after the schedule's end")
 
 

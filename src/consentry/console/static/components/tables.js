@@ -43,6 +43,20 @@ export function createPager(move) {
   return Object.assign(element, { update });
 }
 
+/** Follow `next_cursor` until a page is full, since a search can return fewer items than asked. */
+async function fetchFullPage(path, query, cursor, signal) {
+  const items = [];
+  const members = new Set();
+  do {
+    const limit = PAGE_SIZE - items.length;
+    const page = await callApi("GET", path, { query: { ...query, cursor, limit }, signal });
+    items.push(...page.items);
+    page.unavailable_members?.forEach((member) => members.add(member));
+    cursor = page.next_cursor;
+  } while (cursor !== null && items.length < PAGE_SIZE);
+  return { items, next_cursor: cursor, unavailable_members: [...members] };
+}
+
 /** Show the paginated API list at `path`. `getDelaySeconds(items)` enables automatic reloads. */
 export async function createPagedTable({
   path,
@@ -63,10 +77,7 @@ export async function createPagedTable({
 
   async function loadPage() {
     const index = pageIndex;
-    const page = await callApi("GET", path, {
-      query: { ...query, cursor: cursors[index], limit: PAGE_SIZE },
-      signal,
-    });
+    const page = await fetchFullPage(path, query, cursors[index], signal);
     if (page.items.length === 0 && page.next_cursor === null && index > 0) {
       pageIndex = index - 1; // The items of this page are gone, but the list may have others.
       return loadPage();
