@@ -7,9 +7,12 @@ from unittest.mock import patch
 
 import pytest
 
+from consentry.ledger.archive.rule import get_kind
 from consentry.ledger.interface import Record
 from consentry.ledger.messages import Register
 from consentry.model.errors import UnavailableError
+from consentry.wire.records import get_sequence_key
+from consentry.wire.versions import ACTIVE_VERSION_PREFIX
 from tests.support.simulator.ledger.archive_schedule import (
     OLD_TIME,
     ArchiveHistory,
@@ -338,5 +341,45 @@ def test_archiving_continues_if_the_oldest_contract_precedes_its_archived_versio
             await asyncio.sleep(SETTLING_SECONDS)
             archive = machines[0].ledger._store.archive
             assert archive.find_record(f"contract/{history.contract_ids[-1]}")
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("active_version", [6, 7])
+def test_member_without_contracts_archives_witnesses_once_version_6_has_ended(active_version):
+    async def run_scenario():
+        with shorten_archive_intervals():
+            world = World(0, {"bank": 3}, ArchivingMachine)
+            machines = list(world.machines.values())
+            await world.boot_all()
+            prefixes = ["witness/", "peer_witness/a/", "peer_witness/b/", "coverage/scope/rule/r/"]
+            topics = {prefix: "peer_witness" * prefix.startswith("peer") for prefix in prefixes}
+            records = [
+                # The greatest key is the oldest record, as after a clock was set back.
+                Record(f"{prefix}{99 - index}", b"w" * 100, OLD_TIME + index, topic=topic)
+                for index in range(30)
+                for prefix, topic in topics.items()
+            ]
+            kept = [
+                Record("peer_revocations/a/0", b"list", OLD_TIME, topic="peer_revocations"),
+                Record(get_sequence_key(ACTIVE_VERSION_PREFIX, active_version), b"", OLD_TIME),
+            ]
+            contract = Record(f"contract/{'0' * 64}", b"", OLD_TIME, topic="contract")
+            await machines[0].ledger.append([*records, *[contract] * (active_version == 6), *kept])
+            await asyncio.sleep(SETTLING_SECONDS)
+            for machine in machines:
+                kinds = {get_kind(key) for key in machine.disk.image.list_keys("")}
+                assert kinds & {"witness", "peer_witness", "peer_revocations", "coverage"} == {
+                    "peer_revocations",
+                    *(["witness", "peer_witness"] if active_version == 6 else []),
+                }
+                reader = machine.ledger._store.archive
+                machine.ledger._store.index.clear_caches()
+                reader.clear_caches()
+                with patch.object(reader.files, "read_file", wraps=reader.files.read_file) as read:
+                    assert list(map(machine.ledger.get_last_local, prefixes)) == records[:4]
+                    assert machine.ledger.get_last_local("peer_witness/c/") is None
+                    assert read.call_count <= len(prefixes) < len(reader.list_digests()) - 2
+                assert [machine.ledger.get_local(item.key) for item in records] == records
 
     run_simulation(run_scenario())

@@ -73,12 +73,15 @@ class Erasures:
             return change
         resources = self._resources
         request = _Erasure(tuple(snapshot_ids))
-        key = f"{_PENDING_GROUP}/{change.table.snapshot_id}/{compute_digest(snapshot_ids)[:16]}"
-        await resources.ledger.append([resources.create_record(key, request, group=_PENDING_GROUP)])
+        # The record of an earlier purge covers the other snapshots until every escrow has answered.
+        if unpurged_ids := await self._purges.select_unpurged(snapshot_ids):
+            await self._record_erasure(change, unpurged_ids)
         waiting_for = await self._purges.stop_executions(snapshot_ids)
         escrows = await list_escrows_for_deletion(resources)
         replies = await gather_or_cancel(self._ask_escrow(escrow, request) for escrow in escrows)
         outcomes = [reply for reply in replies if reply is not None]
+        if len(outcomes) < len(escrows):  # It may have been outside the roster at an earlier purge.
+            await self._record_erasure(change, snapshot_ids)
         return replace(
             change,
             waiting_for=waiting_for,
@@ -88,6 +91,11 @@ class Erasures:
                 e for e, reply in zip(escrows, replies, strict=True) if not reply
             ),
         )
+
+    async def _record_erasure(self, change: TableChange, snapshot_ids: Sequence[str]) -> None:
+        resources, request = self._resources, _Erasure(tuple(snapshot_ids))
+        key = f"{_PENDING_GROUP}/{change.table.snapshot_id}/{compute_digest(snapshot_ids)[:16]}"
+        await resources.ledger.append([resources.create_record(key, request, group=_PENDING_GROUP)])
 
     async def _ask_escrow(self, escrow: str, request: _Erasure) -> _EscrowOutcome | None:
         """Return None if the escrow does not answer."""

@@ -13,11 +13,22 @@ from consentry.model.encoding import compute_digest
 from consentry.protocol.issuing import get_purge_key
 from consentry.wire.dependencies import Dependency
 
+_PAGE_SIZE = 250  # A page occupies the event loop for a few milliseconds.
+
 
 class Purges:
     def __init__(self, resources: LedgerResources, invalidator: Invalidator) -> None:
         self._resources = resources
         self._invalidator = invalidator
+
+    async def select_unpurged(self, snapshot_ids: Sequence[str]) -> list[str]:
+        """Return those of `snapshot_ids` whose purge the local replica has not recorded."""
+        get_local, selected_ids = self._resources.ledger.get_local, []
+        for offset in range(0, len(snapshot_ids), _PAGE_SIZE):
+            page = snapshot_ids[offset : offset + _PAGE_SIZE]
+            selected_ids += [item for item in page if get_local(get_purge_key(item)) is None]
+            await asyncio.sleep(0)
+        return selected_ids
 
     async def stop_executions(self, snapshot_ids: Sequence[str]) -> tuple[str, ...]:
         """Return whose answers are missing. Without any, no row of `snapshot_ids` can leave."""

@@ -1,8 +1,10 @@
 """Keeps other members' witnesses and revocation lists, and returns them after a cold start."""
 
+from functools import partial
 from typing import Annotated, ClassVar
 
 from msgspec import Meta
+from msgspec.structs import replace
 
 from consentry.consent.resources.peers import PeerResources
 from consentry.consent.rollback.witnessed_revocations import (
@@ -10,20 +12,25 @@ from consentry.consent.rollback.witnessed_revocations import (
     LIST_COUNT,
     GetRevocationLists,
 )
+from consentry.ledger.archive.rule import WITNESS_LIST_TOPIC, WITNESS_TOPIC
+from consentry.ledger.interface import Record
+from consentry.ledger.redaction import create_replacement
 from consentry.model.encoding import Tagged, compute_digest, decode, encode
 from consentry.model.errors import (
     InvalidRequestError,
 )
+from consentry.runtime.shared_operation import SharedOperation
 from consentry.transport.interface import Lane, Peer, Request
 from consentry.wire.signing import UNREVOKED_KEYS, Signed
 
 _WITNESS_BYTES_MAX = 128
 WITNESS_COUNT_MAX = 256  # Per reply
 WITNESS_PREFIX = "witness/"
-_KEPT_TOPIC = "peer_witness"
+_KEPT_TOPIC = WITNESS_TOPIC
 _KEPT_PREFIX = f"{_KEPT_TOPIC}/"
-_LIST_TOPIC = "peer_revocations"
+_LIST_TOPIC = WITNESS_LIST_TOPIC
 KEPT_PREFIXES = (_KEPT_PREFIX, f"{_LIST_TOPIC}/")
+_PAGE_SIZE = 12  # Of lists. It exceeds `LIST_COUNT`, so one read usually suffices.
 
 _Milliseconds = Annotated[int, Meta(ge=0, lt=10**16)]
 
@@ -60,6 +67,7 @@ class GetWitness(Request[tuple[Signed, ...]], frozen=True):
 class WitnessKeeper:
     def __init__(self, resources: PeerResources) -> None:
         self._resources = resources
+        self._erasures: dict[str, SharedOperation[None]] = {}  # By kept prefix
 
     def start(self) -> None:
         self._resources.transport.register(StoreWitness, self._handle_store)
@@ -86,9 +94,28 @@ class WitnessKeeper:
             records.append(
                 resources.create_record(key, revocations, topic=_LIST_TOPIC, subject=prefix)
             )
-        resources.charge_records([peer.member], records, "witnesses")
+        lasting_records = [records[0], *map(_create_tombstone, records[1:])]
+        resources.charge_records([peer.member], lasting_records, "witnesses")
         with resources.ledger.expedite_operations():  # A revocation may be waiting.
             await resources.ledger.append(records)
+        erasure = SharedOperation(resources.tasks, partial(self._erase_older_lists, prefix))
+        self._erasures.setdefault(prefix, erasure).start_next_run()
+
+    async def _erase_older_lists(self, prefix: str) -> None:
+        """Replace all but the latest `LIST_COUNT` lists under `prefix` by tombstones.
+
+        Every witness has a whole list, or its keeper could tell which ones follow a revocation.
+        """
+        ledger, cursor, kept_count = self._resources.ledger, None, LIST_COUNT
+        while True:
+            records = await ledger.list_records(
+                _LIST_TOPIC, subject=prefix, cursor=cursor, limit=_PAGE_SIZE, is_descending=True
+            )
+            if tombstones := list(map(_create_tombstone, records[kept_count:])):
+                await ledger.append(tombstones, is_urgent=False)
+            if len(records) < _PAGE_SIZE:
+                return
+            cursor, kept_count = (records[-1].time, records[-1].key), 0
 
     async def _handle_get(self, peer: Peer, request: GetWitness) -> tuple[Signed, ...]:
         ledger, prefix = self._resources.ledger, self._get_kept_prefix(peer.member)
@@ -107,3 +134,8 @@ class WitnessKeeper:
             _LIST_TOPIC, subject=prefix, limit=LIST_COUNT, is_descending=True
         )
         return tuple(decode(record.value, Signed) for record in records)
+
+
+def _create_tombstone(record: Record) -> Record:
+    """Return an empty record that replaces `record` on every replica, and that no topic lists."""
+    return replace(create_replacement(record, b""), topic="", subject="")

@@ -29,9 +29,12 @@ from consentry.ledger.archive.redaction import ArchiveRedaction
 from consentry.ledger.archive.replication import SCRUB_INTERVAL_SECONDS, ArchiveReplication
 from consentry.ledger.archive.rule import (
     AGE_SECONDS_MIN,
+    WITNESS_TOPIC,
     has_archived_kind,
     is_archivable,
+    is_searched_by_version,
     is_table_history,
+    select_last_keys,
 )
 from consentry.ledger.interface import (
     CATALOG_PREFIX,
@@ -49,6 +52,7 @@ from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.runtime.environment import Environment
 from consentry.runtime.tasks import TaskSet
 from consentry.wire.records import CONTRACT_TOPIC, get_sequence_key, get_sequence_number
+from consentry.wire.versions import ACTIVE_VERSION_PREFIX
 
 CHECK_INTERVAL_SECONDS = 3600.0
 # Each lookup of an absent key searches every segment's index, so segments should be few.
@@ -136,6 +140,8 @@ class Archiver:
                 _logger.warning("the redaction of the archive is postponed: %s", error)
             try:
                 await self._check_topic(CONTRACT_TOPIC)
+                if is_searched_by_version(WITNESS_TOPIC, self._get_active_version()):
+                    await self._check_topic(WITNESS_TOPIC)  # A member may have no contract.
                 await self._check_topic(CATALOG_TOPIC)
             except ConsentryError as error:
                 _logger.warning("archiving is postponed: %s", error)
@@ -156,8 +162,8 @@ class Archiver:
             await self._replication.run_with_repair(self._redaction.replace_manifests)
 
     async def _check_topic(self, topic: str) -> None:
-        """The oldest contract starts a pass over all rows, and the oldest catalog version one over
-        the table history since."""
+        """The oldest contract or witness starts a pass over all rows, and the oldest catalog
+        version one over the table history since."""
         needs_pruning = self._needs_pruning and topic == CONTRACT_TOPIC
         if needs_pruning or self._is_oldest_archived(topic):
             self._needs_pruning &= not needs_pruning
@@ -181,6 +187,10 @@ class Archiver:
 
     def _get_last_version_number(self) -> int:
         entries = self._store.index.find_last_entries([CATALOG_PREFIX])
+        return get_sequence_number(entries[0].key) if entries else 0
+
+    def _get_active_version(self) -> int:
+        entries = self._store.index.find_last_entries([ACTIVE_VERSION_PREFIX])
         return get_sequence_number(entries[0].key) if entries else 0
 
     def _is_segment_due(self, topic: str) -> bool:
@@ -230,6 +240,7 @@ class Archiver:
         files: list[DataFile] = []
         index_items: list[int] = []
         last_key = ""
+        last_keys: tuple[str, ...] = ()
         full_terms: dict[str, int] = {}
         unpublished_counts: Counter[int] = Counter()
 
@@ -238,7 +249,7 @@ class Archiver:
 
         async for records in self._iter_file_contents(topic):
             digest = await self._replication.distribute_file(encode_data_file(records))
-            if topic == CONTRACT_TOPIC:  # Combined segments could not keep their `full_terms`.
+            if topic != CATALOG_TOPIC:  # Combined segments could not keep their `full_terms`.
                 full_terms = (
                     dict.fromkeys(find_full_terms(records, count_files), len(files)) | full_terms
                 )
@@ -250,12 +261,13 @@ class Archiver:
             last_key = max(
                 [last_key, *(r.key for r in records if r.key.startswith(CATALOG_PREFIX))]
             )
+            last_keys = select_last_keys([*last_keys, *(record.key for record in records)])
             if len(files) == SEGMENT_FILE_COUNT_MAX or len(full_terms) > _FULL_TERM_COUNT_MAX:
-                await self._publish_segment(files, index_items, last_key, full_terms)
-                files, index_items, full_terms = [], [], {}
+                await self._publish_segment(files, index_items, last_key, full_terms, last_keys)
+                files, index_items, full_terms, last_keys = [], [], {}, ()
                 unpublished_counts.clear()
         if files:
-            await self._publish_segment(files, index_items, last_key, full_terms)
+            await self._publish_segment(files, index_items, last_key, full_terms, last_keys)
         _logger.info("finished archiving")
 
     async def _iter_file_contents(self, topic: str) -> AsyncIterator[list[Record]]:
@@ -268,7 +280,10 @@ class Archiver:
             number = self._get_last_version_number() - KEPT_VERSION_COUNT
             for entry in self._store.index.find_entries([get_sequence_key(CATALOG_PREFIX, number)]):
                 end_sequence = entry.sequence
+        version = self._get_active_version()
         async for entry in self._iter_rows(topic, end_sequence, includes_oldest=True):
+            if not is_searched_by_version(entry.key, version):
+                continue
             if entry.time >= cutoff_time or self._is_archived(entry):
                 continue
             if (record := get_record(entry.key)) and is_selected(record, get_record=get_record):
@@ -295,7 +310,7 @@ class Archiver:
                 for item in segments.values()
             )
             last_key = max(item.last_catalog_key for item in segments.values())
-            await self._publish_segment(files, items, last_key, {}, tuple(segments))
+            await self._publish_segment(files, items, last_key, {}, (), tuple(segments))
 
     async def _publish_segment(
         self,
@@ -303,6 +318,7 @@ class Archiver:
         index_items: list[int],
         last_catalog_key: str,
         full_terms: dict[str, int],
+        last_keys: tuple[str, ...],
         replaced_keys: tuple[str, ...] = (),
     ) -> None:
         index_digest = await self._replication.distribute_file(encode_index(index_items))
@@ -314,6 +330,7 @@ class Archiver:
             replaced_keys,
             full_terms,
             is_redacted=all(manifests[key].is_redacted for key in replaced_keys),
+            last_keys=last_keys,
         )
         await self._append([manifest.create_record(self._environment.get_time())])
         _logger.info("archived a segment", extra={"file_count": len(files)})

@@ -50,6 +50,7 @@ class Manifest(Struct, frozen=True, omit_defaults=True):
     replaced_keys: tuple[str, ...] = ()  # Of the manifests whose files this one lists together
     full_terms: dict[str, int] = {}  # The first file that each does not name, to rebuild the index
     is_redacted: bool = False  # No record of its files has plaintext bounds
+    last_keys: tuple[str, ...] = ()  # Of each other sequence. Most files have some of its records.
 
     def list_digests(self) -> list[str]:
         return [*(file.digest for file in self.files), self.index_digest]

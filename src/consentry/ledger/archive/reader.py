@@ -24,7 +24,7 @@ from consentry.ledger.archive.format import (
     get_prefix_term,
     get_topic_term,
 )
-from consentry.ledger.archive.rule import has_archived_kind
+from consentry.ledger.archive.rule import has_archived_kind, is_sequence_prefix
 from consentry.ledger.interface import CATALOG_PREFIX, Record, get_precedence
 from consentry.ledger.messages import ListTopic
 from consentry.ledger.storage.locators import compute_locator
@@ -108,6 +108,9 @@ class ArchiveReader:
             return None
         if prefix == CATALOG_PREFIX:
             return max(item.last_catalog_key for item in self.manifests.values()) or None
+        if is_sequence_prefix(prefix):
+            last_keys = (key for item in self.manifests.values() for key in item.last_keys)
+            return max((key for key in last_keys if key.startswith(prefix)), default=None)
         locator = compute_locator(prefix)
         keys = (
             key
