@@ -12,7 +12,7 @@ An entry there that is marked "Superseded" concerns the general group check. A q
 | Area | Entries | Wholly replaced or removed |
 |---|---|---|
 | Consent protocol | [permits-and-revocation](permits-and-revocation.md), [closing-permits](closing-permits.md), [delivery-leases](delivery-leases.md), [abandoned-permits](abandoned-permits.md), [delegated-approval](delegated-approval.md), [late-decisions](late-decisions.md), [paused-approver](paused-approver.md), [holds](holds.md), [clean-stops](clean-stops.md), [key-rotation](key-rotation.md), [approved-flows](approved-flows.md), [runs](runs.md), [attachments](attachments.md), [partitioned-results](partitioned-results.md), [pending-runs](pending-runs.md), [short-circuiting](short-circuiting.md), [standing-contracts](standing-contracts.md), [approval-dependencies](approval-dependencies.md), [diverged-member-documents](diverged-member-documents.md) | [permit-macs](permit-macs.md) |
-| Ledger | [ledger](ledger.md), [ledger-against-etcd](ledger-against-etcd.md), [fast-quorum](fast-quorum.md), [redo-log](redo-log.md), [ledger-cpu](ledger-cpu.md), [busy-owner-cpu](busy-owner-cpu.md), [ledger-rounds](ledger-rounds.md), [round-trips.md](round-trips.md), [key-index](key-index.md), [clocks-and-syncs](clocks-and-syncs.md), [audit](audit.md), [archive](archive.md), [archive-terms](archive-terms.md) | [linger](linger.md) |
+| Ledger | [ledger](ledger.md), [ledger-against-etcd](ledger-against-etcd.md), [fast-quorum](fast-quorum.md), [redo-log](redo-log.md), [ledger-cpu](ledger-cpu.md), [busy-owner-cpu](busy-owner-cpu.md), [ledger-rounds](ledger-rounds.md), [round-trips.md](round-trips.md), [key-index](key-index.md), [clocks-and-syncs](clocks-and-syncs.md), [audit](audit.md), [archive](archive.md), [archive-terms](archive-terms.md), [ledger-growth](ledger-growth.md) | [linger](linger.md) |
 | Policy | [policy](policy.md), [column-limits](column-limits.md), [guards](guards.md), [group-size-waivers](group-size-waivers.md), [tokens](tokens.md), [group-size-measure](group-size-measure.md), [quota-reservations](quota-reservations.md) | |
 | Planner | [planner](planner.md), [plan-format](plan-format.md), [plan-shapes](plan-shapes.md), [catalog-freshness](catalog-freshness.md), [exact-values](exact-values.md), [stage-planner](stage-planner.md) | [planner-versions](planner-versions.md), [partition-plans](partition-plans.md) |
 | Releasing less | [static-inference](static-inference.md), [local-joins](local-joins.md), [join-key-reduction](join-key-reduction.md), [join-key-releases](join-key-releases.md), [reuse](reuse.md), [reuse-speed](reuse-speed.md), [saved-steps](saved-steps.md), [kept-scan-outputs](kept-scan-outputs.md), [object-store](object-store.md), [retained-inputs](retained-inputs.md) | |

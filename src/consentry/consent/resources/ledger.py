@@ -104,7 +104,7 @@ class LedgerResources:
         cursor: tuple[float, str] | None = None,
         is_descending: bool = False,
     ) -> AsyncIterator[list[Record]]:
-        """Yield all records of `topic` beyond `cursor`, in pages."""
+        """Yield all records of `topic` beyond `cursor`, in pages between which other tasks run."""
         while True:
             page = await self.ledger.list_records(
                 topic, subject=subject, cursor=cursor, limit=_PAGE_SIZE, is_descending=is_descending
@@ -113,3 +113,4 @@ class LedgerResources:
             if len(page) < _PAGE_SIZE:
                 return
             cursor = (page[-1].time, page[-1].key)
+            await asyncio.sleep(0)  # The reads of a single node do not yield to the event loop.
