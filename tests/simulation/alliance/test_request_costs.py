@@ -8,8 +8,6 @@ from functools import cache
 from types import SimpleNamespace
 from unittest import mock
 
-import pytest
-
 from consentry.ledger.requests import UNRECORDED
 from consentry.ledger.storage.index import RecordIndex
 from consentry.model.identity import User
