@@ -1,15 +1,17 @@
 # An approver's conditions test a joint result
 
-An approver learns whether its own `post`, `max_result_rows` and `min_group_size` held, because a run that fails them delivers nothing. They
-apply to the whole result. So an approver that receives one partition can learn one bit about the others from each run. It does not choose the runs:
-another member submits them, and every owner has approved each. The requester, who does choose them, [is refused](../bugs/attached_condition_tests_other_partitions.md).
+An approver can learn whether its own `post`, `max_result_rows` and `min_group_size` held, because a run that fails them delivers nothing. They
+apply to the whole result. For the requester and for the recipient of a partition, [the other owners review them](../bugs/recipients_policy_tests_other_partitions.md).
+Two cases remain. In neither does the approver choose the runs: another member submits them, and every owner has approved each.
+
+| Case | What it learns from each run | Why it is not reviewed |
+|---|---|---|
+| An approver that is neither the requester nor a recipient | One bit, since its audit trail has no permit for a delivery | That is every owner of an ordinary contract. An owner with the strictest condition would send each joint analysis to the other owners' officers |
+| The `min_group_size` of a recipient other than the requester | Whether the smallest group has that size | A contract's size covers every table, and does not count the recipients' rows. Copied from one owner's table limit, it would refuse every run in which each owner is a recipient |
 
 | Option | Why it was not taken |
 |---|---|
 | Evaluate a recipient's conditions on its own partition only | The other partitions derive from its rows too, so it would lose their protection, which breaks P1 |
-| Hide the refusal from it | A recipient sees that its partition is missing, and an owner's audit trail has no delivery |
-| Refuse conditions that the other approvers lack, as for the requester | Every owner of a partitioned run would need the same policy. Two owners with different row limits could never run one |
-| Do that only for approvers that own no input | Read, not built. It leaves the usual case, in which each recipient is an owner. Such an approver could also still count rows by lowering its limit after the run, since a stored result does not list its owners |
-| Let each owner review the others' conditions | This would close it. It needs a further round of approval, and discloses each policy to the other owners |
+| Hide the refusal from it | A recipient sees that its partition is missing, and each delivery needs the permit of every approver |
 
-`test_recipients_policy_cannot_test_another_partition` in `tests/integration/consent/test_condition_warnings.py` shows it as an expected failure.
+`test_approvers_policy_cannot_test_rows_of_others` in `tests/integration/consent/test_condition_warnings.py` shows the first case as an expected failure.

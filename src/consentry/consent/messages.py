@@ -89,6 +89,8 @@ class WithdrawReview(Request[None], frozen=True):
 class DecisionPreview(Struct, frozen=True):
     decision: ExpectedDecision
     snapshots: dict[str, str] = {}
+    # What the policy would add, if an approver could test rows that it does not receive
+    conditions: Conditions | None = None
 
 
 class PreviewDecision(Request[DecisionPreview], frozen=True):

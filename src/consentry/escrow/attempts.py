@@ -16,7 +16,7 @@ from consentry.ir.plan import ContainedPlan
 from consentry.model.errors import UnavailableError
 from consentry.protocol.constraints import (
     Constraints,
-    check_requester_conditions,
+    check_observer_conditions,
     merge_constraints,
 )
 from consentry.protocol.releasing import check_plan_ids
@@ -101,7 +101,7 @@ class AttemptRunner:
             await self._attempts.confirm_preconditions(held, EXECUTION_TIMEOUT_SECONDS)
             omitted = (name for grant in held.grants.values() for name in grant.omitted_members)
             constraints = merge_constraints(entry.contract, held.permits, omitted)  # Now final
-            check_requester_conditions(entry.contract, held.permits)
+            check_observer_conditions(entry.contract, held.permits)
             return await operation(
                 Execution(entry, held, workspace, plan, constraints, self._retained)
             )

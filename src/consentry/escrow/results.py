@@ -203,7 +203,7 @@ class ResultSender:
             row_count=result.row_count,
             deleted_at=deletion.time if deletion else None,
             is_evicted=deletion is not None and deletion.value == encode(EVICTED),
-            is_partitioned=bool(result.partitions),
+            partition_members=tuple(result.partitions),
         )
         check_members(resources.member, resources.environment.roster, result.approvers)
         permits = authenticate_permits(resources.signer, permit_set, result.approvers)

@@ -3,7 +3,7 @@
 from collections.abc import Iterable, Mapping
 from functools import reduce
 
-from msgspec import Struct
+from msgspec import Struct, json
 from msgspec.structs import replace
 
 from consentry.ir.graph import CheckResult, ResultPartitioning
@@ -11,6 +11,8 @@ from consentry.ir.passes import CLEAR_VALUE_PASSES, Pass, find_excluded_passes
 from consentry.model.errors import RefusalReason, RefusedError
 from consentry.wire.consent import Permit
 from consentry.wire.contract import Conditions, Contract
+
+_QUOTED_LENGTH_MAX = 5000
 
 
 class Constraints(Struct, frozen=True):
@@ -77,22 +79,54 @@ def is_implied(conditions: Conditions, known: Conditions) -> bool:
     return known.implies(Conditions(conditions.max_result_rows, size, post=conditions.post))
 
 
-def check_requester_conditions(contract: Contract, permits: Mapping[str, Permit]) -> None:
-    """P1: the requester's member adds no test of other owners' rows that it does not receive.
+def list_observers(contract: Contract) -> list[str]:
+    """Return the approvers that see a run's outcome, but not all of its rows of other owners."""
+    if not contract.hides_rows_from_requester:
+        return []
+    recipients = contract.recipient_members if contract.deliver else []
+    owners = set(filter(contract.get_fragments, contract.owners))
+    return [
+        name
+        for name in contract.approvers
+        if name in (contract.requester, *recipients) and owners - {name}
+    ]
 
-    No other approver sees what its policy or officers add, and it sees whether that holds.
+
+def find_unreviewed_conditions(
+    contract: Contract, added: Mapping[str, Conditions]
+) -> dict[str, Conditions]:
+    """Return, by observer, its output conditions that the contract and the other approvers lack.
+
+    `added` has the conditions of each approver's policy and officers.
     """
-    requester = contract.requester
-    others = [name for name in contract.approvers if name != requester]
-    if not (contract.hides_rows_from_requester and any(map(contract.get_fragments, others))):
-        return
-    parts = (permits[name].conditions for name in others)
-    known = reduce(Conditions.merge, parts, contract.conditions)
-    if not is_implied(permits[requester].conditions, known):
+    unreviewed = {}
+    for observer in filter(added.__contains__, list_observers(contract)):
+        others = (conditions for name, conditions in added.items() if name != observer)
+        known, own = reduce(Conditions.merge, others, contract.conditions), added[observer]
+        # A contract's size covers every table, so it cannot replace another owner's table limit.
+        size = own.min_group_size if observer == contract.requester else None
+        row_limit = own.max_result_rows
+        missing = Conditions(
+            None if is_implied(Conditions(max_result_rows=row_limit), known) else row_limit,
+            None if is_implied(Conditions(min_group_size=size), known) else size,
+            post=tuple(statement for statement in own.post if statement not in known.post),
+        )
+        if missing != Conditions():
+            unreviewed[observer] = missing
+    return unreviewed
+
+
+def check_observer_conditions(contract: Contract, permits: Mapping[str, Permit]) -> None:
+    """P1: no observer adds a test of other owners' rows that it does not receive.
+
+    No other approver reviews what its policy or officers add, and it sees whether that holds.
+    """
+    added = {name: permits[name].conditions for name in contract.approvers}
+    for observer, conditions in find_unreviewed_conditions(contract, added).items():
         raise RefusedError(
             RefusalReason.POLICY_VIOLATION,
-            requester,
-            f"the max_result_rows, min_group_size or postconditions that {requester} adds would "
-            "test rows of other owners that it does not receive. Repeat them in the contract's "
-            "conditions, so that those owners review them",
+            observer,
+            f"the conditions that {observer} adds would test rows of other owners that it does "
+            "not receive. Submit a new contract that has them in its conditions, so that those "
+            f"owners review them: {json.encode(conditions).decode()[:_QUOTED_LENGTH_MAX]}",
         )

@@ -5,7 +5,7 @@ To add a kind, add a `ReleaseContent` class with its rules for steps 3 and 5, an
 from that, or a paused holder would delay the revocation of every join.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Protocol, assert_never
 
@@ -102,7 +102,7 @@ class ResultContent:
     row_count: int
     deleted_at: float | None  # By the clock of the node that deleted it
     is_evicted: bool = False  # Whether a user of the escrow deleted it
-    is_partitioned: bool = False
+    partition_members: Collection[str] = ()  # The recipients of a partitioned result
 
 
 # What would leave, as the sender's own ledger describes it
@@ -263,7 +263,8 @@ def _check_result(escrow: str, result: ResultContent, permits: Mapping[str, Perm
         raise create_revoked_error(escrow, None)
     for issuer, permit in permits.items():
         row_count: int | None = result.row_count
-        if result.is_partitioned and issuer == get_requester(result.run_id):
+        members = result.partition_members
+        if members and issuer in (get_requester(result.run_id), *members):
             # P1: by lowering its row limit, that member could count the rows of all partitions.
             row_count = result.conditions.max_result_rows
         check_result_conditions(issuer, permit.conditions, result.conditions, row_count)

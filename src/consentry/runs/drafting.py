@@ -46,12 +46,19 @@ from consentry.runs.attachments import (
     get_attached_schema,
 )
 from consentry.runs.catalogs import Catalogs
+from consentry.runs.decision_previews import preview_unreviewed_conditions
 from consentry.runs.routing import ESCROW_AFFINITY, Router
 from consentry.runs.token_drafts import create_token_key, list_tokenized_columns
 from consentry.runs.type_conflicts import plan_draft
 from consentry.runtime.priority import attribute_work
 from consentry.transport.interface import Lane, Peer
-from consentry.wire.contract import CONTRACT_FORMAT_VERSION, Contract, ContractDraft, ReuseTerms
+from consentry.wire.contract import (
+    CONTRACT_FORMAT_VERSION,
+    Conditions,
+    Contract,
+    ContractDraft,
+    ReuseTerms,
+)
 from consentry.wire.flows import create_flows
 from consentry.wire.storage import Catalog, PublishedTable
 
@@ -88,6 +95,12 @@ class Drafter:
     ) -> SignedContract:
         """A preview renews no frame, so it must not be proposed."""
         with attribute_work(f"{self._resources.member}/{user.name}"):
+            entry = await self._create_contract(user, draft, is_preview)
+            unreviewed = await preview_unreviewed_conditions(self._resources, entry)
+            if unreviewed == Conditions():
+                return entry
+            # As the contract's own conditions, they need an officer of each owner that lacks them.
+            draft = replace(draft, conditions=draft.conditions.merge(unreviewed))
             return await self._create_contract(user, draft, is_preview)
 
     async def _create_contract(

@@ -3,39 +3,30 @@
 from contextlib import suppress
 
 from consentry.consent.contracts import SignedContract
-from consentry.consent.messages import DecisionPreview, PreviewDecision
 from consentry.consent.resources.peers import PeerResources
 from consentry.contracts.description import describe_flows, summarize_contract
 from consentry.contracts.hashes import get_function_hash, get_template_hash
 from consentry.contracts.suggestions import suggest_reductions
 from consentry.escrow.messages import PreviewReuse
 from consentry.ir.plan import Plan
-from consentry.model.errors import ConsentryError, UnavailableError
+from consentry.model.errors import ConsentryError
+from consentry.runs.decision_previews import (
+    PREVIEW_TIMEOUT_SECONDS,
+    preview_approvers,
+    preview_decision,
+)
 from consentry.runs.graph_description import describe_graph
 from consentry.runs.routing import ESCROW_AFFINITY
-from consentry.runtime.tasks import gather_or_cancel
 from consentry.transport.hedging import call_member
-from consentry.wire.views import ExpectedDecision, Explanation
-
-_PREVIEW_TIMEOUT_SECONDS = 3.0
+from consentry.wire.views import Explanation
 
 
 async def explain_contract(
     resources: PeerResources, entry: SignedContract, plan: Plan
 ) -> Explanation:
-    contract, member = entry.contract, resources.member
-    own = await _preview_decision(resources, entry, member)
-
-    async def preview_approver(approver: str) -> DecisionPreview:
-        if approver == member:
-            return own
-        # Parameters can name suspects, so only a contract that this member allows may leave it.
-        if own.decision.action != "approve":
-            message = f"not asked until {member} approves the contract"
-            return DecisionPreview(ExpectedDecision(approver, "unknown", message))
-        return await _preview_decision(resources, entry, approver)
-
-    previews = await gather_or_cancel(map(preview_approver, contract.approvers))
+    contract = entry.contract
+    own = await preview_decision(resources, entry, resources.member)
+    previews = await preview_approvers(resources, entry, own)
     reused: tuple[str, ...] = ()
     if all(preview.decision.action == "approve" for preview in previews):
         snapshots = {
@@ -47,7 +38,7 @@ async def explain_contract(
                 resources.transport,
                 contract.escrows[0],
                 PreviewReuse(entry.signed, snapshots),
-                timeout_seconds=_PREVIEW_TIMEOUT_SECONDS,
+                timeout_seconds=PREVIEW_TIMEOUT_SECONDS,
                 affinity=ESCROW_AFFINITY,
             )
     return Explanation(
@@ -65,19 +56,3 @@ async def explain_contract(
         suggestions=suggest_reductions(contract, plan),
         tasks=describe_graph(contract, plan),
     )
-
-
-async def _preview_decision(
-    resources: PeerResources, entry: SignedContract, approver: str
-) -> DecisionPreview:
-    try:
-        return await call_member(
-            resources.transport,
-            approver,
-            PreviewDecision(entry.signed),
-            timeout_seconds=_PREVIEW_TIMEOUT_SECONDS,
-        )
-    except UnavailableError:
-        return DecisionPreview(ExpectedDecision(approver, "unknown", f"{approver} did not answer"))
-    except ConsentryError as error:
-        return DecisionPreview(ExpectedDecision(approver, "reject", str(error)))

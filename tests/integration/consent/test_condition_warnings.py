@@ -98,14 +98,50 @@ def create_post(bound):
     return {"post": [f"SELECT count(*) = 0 FROM result WHERE bank = 'bank_03' AND id > {bound}"]}
 
 
-@pytest.mark.parametrize("fields", [PARTITIONS, {"recipients": ["bank_03"]}])
-def test_requesters_policy_cannot_test_another_partition(analyst, apply_policy, fields):
+OBSERVERS = [
+    pytest.param("bank_01", PARTITIONS, id="requester"),
+    pytest.param("bank_01", {"recipients": ["bank_03"]}, id="requester_without_result"),
+    pytest.param("bank_03", PARTITIONS | {"approvers": ["bank_03"]}, id="recipient"),
+]
+# Of each pair, only the second holds.
+PROBES = [create_post(18), create_post(19), {"max_result_rows": 19}, {"max_result_rows": 20}]
+
+
+@pytest.mark.parametrize(("observer", "fields"), OBSERVERS)
+def test_owners_officer_reviews_the_conditions_of_an_observers_policy(
+    analyst, officer, apply_policy, observer, fields
+):
     apply_policy("bank_02", rules=[RULE])
-    row_limits = ({"max_result_rows": count} for count in (19, 20))
-    for conditions in (create_post(18), create_post(19), *row_limits):
-        apply_policy("bank_01", rules=[RULE | {"conditions": conditions}])
-        status = analyst.submit(create_query(ROWS_SQL, **fields)).wait(TIMEOUT_SECONDS)
-        assert (status.state, status.reason) == ("refused", "policy_violation")
+    contract = create_query(ROWS_SQL, **fields)
+    for index, conditions in enumerate(PROBES):
+        apply_policy(observer, rules=[RULE | {"conditions": conditions}])
+        assert get_decision(analyst, contract).action == "review"
+        wait_for_review(officer, run := analyst.submit(contract))
+        assert "own conditions let bank_01 test" in officer.get_contract(run.contract_id).message
+        assert not list(officer.iter_audit_records(kind="release", contract_id=run.contract_id))
+        officer.approve(run.contract_id)
+        assert run.wait(TIMEOUT_SECONDS).state == ("ready" if index % 2 else "refused")
+
+
+@pytest.mark.parametrize(("observer", "fields"), OBSERVERS)
+def test_conditions_that_an_observer_adds_later_test_no_rows(
+    analyst, officer, apply_policy, observer, fields
+):
+    apply_policy("bank_02", rules=[])
+    for conditions in PROBES:
+        apply_policy(observer, rules=[RULE])
+        wait_for_review(officer, run := analyst.submit(create_query(ROWS_SQL, **fields)))
+        apply_policy(observer, rules=[RULE | {"conditions": conditions}])
+        officer.approve(run.contract_id)
+        status = run.wait(TIMEOUT_SECONDS)
+        assert (status.reason, status.member) == ("policy_violation", observer)
+
+
+def test_recipient_with_the_owners_conditions_needs_no_review(analyst, apply_policy):
+    for member in ("bank_02", "bank_03"):
+        apply_policy(member, rules=[RULE | {"conditions": create_post(19) | PROBES[3]}])
+    run = analyst.submit(create_query(ROWS_SQL, approvers=["bank_03"], **PARTITIONS))
+    assert run.fetch_result(TIMEOUT_SECONDS).num_rows == 10
 
 
 def test_requesters_policy_may_repeat_known_conditions(analyst, officer, apply_policy):
@@ -120,22 +156,40 @@ def test_requesters_policy_may_repeat_known_conditions(analyst, officer, apply_p
     assert run.fetch_result(TIMEOUT_SECONDS).num_rows == 10
 
 
-def test_requesters_later_row_limit_does_not_count_partitions(analyst, apply_policy):
-    run = analyst.submit(create_query(ROWS_SQL, **PARTITIONS))
+@pytest.mark.parametrize("observer", ["bank_01", "bank_03"])
+def test_observers_later_row_limit_does_not_count_partitions(analyst, apply_policy, observer):
+    run = analyst.submit(create_query(ROWS_SQL, approvers=["bank_03"], **PARTITIONS))
     assert run.fetch_result(TIMEOUT_SECONDS).num_rows == 10
-    apply_policy("bank_01", rules=[RULE | {"conditions": {"max_result_rows": 20}}])
+    apply_policy(observer, rules=[RULE | {"conditions": {"max_result_rows": 20}}])
     with pytest.raises(RefusedError, match="has tightened its conditions"):
         run.fetch_result(TIMEOUT_SECONDS)
 
 
-@pytest.mark.xfail(strict=True, reason="a recipient's conditions may protect its own rows")
-def test_recipients_policy_cannot_test_another_partition(analyst, apply_policy):
+@pytest.mark.parametrize(
+    "recipients",
+    [
+        PARTITIONS["recipients"],
+        pytest.param(
+            ["bank_01"],
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only recipients are observers"
+            ),
+        ),
+    ],
+)
+def test_approvers_policy_cannot_test_rows_of_others(analyst, officer, apply_policy, recipients):
     states = []
+    fields = PARTITIONS if "bank_03" in recipients else {"recipients": recipients}
     for bound in (17, 18):  # The largest id of bank_01 is 18
         post = f"SELECT count(*) = 0 FROM result WHERE bank = 'bank_01' AND id > {bound}"
         apply_policy("bank_03", rules=[RULE | {"conditions": {"post": [post]}}])
-        run = analyst.submit(create_query(ROWS_SQL, approvers=["bank_03"], **PARTITIONS))
-        states.append(run.wait(TIMEOUT_SECONDS).state)
+        contract = create_query(ROWS_SQL, approvers=["bank_03"], **fields)
+        run = analyst.submit(contract)
+        if get_decision(analyst, contract).action == "review":
+            wait_for_review(officer, run)
+            states.append("review")
+        else:
+            states.append(run.wait(TIMEOUT_SECONDS).state)
     assert states[0] == states[1]
 
 

@@ -87,3 +87,24 @@ def test_unseen_conditions_refuse_a_partitioned_run(scenario, monkeypatch):
     edit = Edit("protocol.constraints:is_implied", "return known", "return True or known")
     with apply_mutation([edit]):
         assert run_simulation(scenario())
+
+
+async def release_under_a_recipients_row_limit():
+    async with start_workload(0) as workload:
+        conditions = {"max_result_rows": ROW_LIMIT.max_result_rows}
+        await apply_policy(workload.world, OWNERS[1], 1, rules=[RULE | {"conditions": conditions}])
+        status = await submit_draft(workload, **PARTITIONS)
+        await asyncio.sleep(10)
+        state = await workload.officers[OWNERS[0]].get_state(status.contract_id)
+        return state, workload.world.counts["released batches"] > 0
+
+
+def test_owner_reviews_the_conditions_of_another_recipient(monkeypatch):
+    monkeypatch.setattr(Analyst, "_check_refusal", mock.Mock())  # The first mutation causes one
+    scenario = release_under_a_recipients_row_limit
+    assert run_simulation(scenario()) == ("pending", False)
+    preview = Edit("runs.drafting:Drafter.create_contract", "unreviewed == Conditions()", "True")
+    with apply_mutation([preview]):
+        assert run_simulation(scenario()) == ("approved", False)
+    with apply_mutation([Edit("protocol.constraints:list_observers", "*recipients", "")]):
+        assert run_simulation(scenario()) == ("approved", True)

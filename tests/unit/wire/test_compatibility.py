@@ -24,6 +24,7 @@ GUARDED_ADDITIONS: dict[str, str] = {
     "NORMAL request JoinRun.layout.graph.result_check.partitioning.omitted_members": (
         "a node of version 6 refuses the run for such a row"
     ),
+    "NORMAL response PreviewDecision.conditions": "the escrow refuses what a draft does not repeat",
     "NORMAL request CancelTask": "a node of version 6 finishes the task, and nobody reads it",
     "NORMAL response CancelTask": "a node of version 6 finishes the task, and nobody reads it",
     "NORMAL request GetScanBacklog": "a node of version 6 fails it, and so gets no scan task",

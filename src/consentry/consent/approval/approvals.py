@@ -56,6 +56,7 @@ from consentry.protocol.approving import (
     create_run_limit_error,
     get_guard_keys,
 )
+from consentry.protocol.constraints import list_observers
 from consentry.runtime.cpu import CpuMeter
 from consentry.runtime.pacing import Pacer
 from consentry.transport.interface import Peer
@@ -336,12 +337,16 @@ class Approvals:
         evaluation = assessment.evaluation
         needs_waiver = evaluation.group_size_waiver is not None
         decision = ExpectedDecision(member, evaluation.action, evaluation.message, needs_waiver)
+        conditions = replace(evaluation.conditions, pre=())
+        preview = DecisionPreview(
+            decision, conditions=conditions if list_observers(entry.contract) else None
+        )
         if evaluation.action != "approve":
-            return DecisionPreview(decision)
+            return preview
         tables = await self._list_tables(entry.contract)
         tables = await self._stale_pins.choose_tables(entry.contract, tables)
         pin = self._create_pin(entry.contract, "", tables)
-        return DecisionPreview(decision, pin.snapshots)
+        return replace(preview, snapshots=pin.snapshots)
 
     async def _accept_contract(self, signed: Signed, sender: str) -> SignedContract:
         resources = self._resources

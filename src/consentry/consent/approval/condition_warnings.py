@@ -21,11 +21,11 @@ def find_disclosing_condition(contract: Contract, member: str, added: Conditions
     own = replace(contract.conditions, strict_groups=False)
     if added.merge(own) == added:
         return None
-    rows = "the rows of every partition" if contract.deliver else "a result that it does not get"
-    return (
-        f"the contract's own conditions let {contract.requester} test {rows}, since it sees "
-        "whether they hold"
-    )
+    if contract.deliver:
+        test = "the rows of every partition, since it and each recipient see"
+    else:
+        test = "a result that it does not get, since it sees"
+    return f"the contract's own conditions let {contract.requester} test {test} whether they hold"
 
 
 async def find_filtered_precondition(
