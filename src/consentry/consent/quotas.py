@@ -271,6 +271,13 @@ class Quotas:
         quota = self._find_quota(requester)
         return quota is not None and quota.max_released_bytes_per_day is not None
 
+    async def check_window_bytes(self, contract: Contract, attempt: Attempt) -> None:
+        """Grant no permit to a window that would get no stream, so that no other owner releases."""
+        is_window = attempt.kind == "execution" and is_scheduled(contract)
+        if is_window and self._awaits_bytes(contract.requester, attempt.run_id):
+            await self.wait_for_other_permits()
+            raise RunningQuotaError(f"{contract.requester} is at its quota of {_RELEASED_BYTES}")
+
     async def reserve_running_slot(self, permit_key: str, attempt: Attempt) -> None:
         """Call this before a permit is stored. Raises `RunningQuotaError` at `max_running`."""
         requester = get_requester(attempt.run_id)

@@ -31,10 +31,12 @@ from consentry.escrow.messages import (
     ReportWait,
     create_probe,
 )
+from consentry.escrow.store.objects import StoredResult, get_result_key
 from consentry.escrow.store.reuse import Reuse
 from consentry.escrow.store.saved_steps import SavedSteps
 from consentry.escrow.store.storage_quota import StorageQuota
 from consentry.escrow.waits import PHASE_REASONS, get_wait_reason
+from consentry.model.encoding import decode
 from consentry.model.errors import (
     NotFoundError,
     PermissionDeniedError,
@@ -50,6 +52,7 @@ from consentry.runtime.tasks import wait_for_first
 from consentry.runtime.timings import Stopwatch
 from consentry.transport.hedging import call_until_unreachable, hedge, wait_until_unreachable
 from consentry.transport.interface import Peer
+from consentry.wire.runs import ResultReference
 
 _DATA_DEPENDENT_REASONS = (RefusalReason.EXECUTION_FAILED, RefusalReason.POSTCONDITION_FAILED)
 _REPORT_INTERVAL_SECONDS = 0.5
@@ -107,7 +110,24 @@ class Executions:
                     return ExecutionReply(offer=offer)
         # A second driver or a retry joins the running job.
         job = self._requests.ensure_task(key, lambda: self._route_job(entry, request))
-        return await asyncio.shield(job)
+        reply = await asyncio.shield(job)
+        if reply.result is not None and (
+            owners := await self._list_repinned(request, reply.result)
+        ):
+            return ExecutionReply(None, owners, "approval")
+        return reply
+
+    async def _list_repinned(self, request: ExecuteRun, result: ResultReference) -> tuple[str, ...]:
+        """P4: return the owners whose approvals at this driver have other snapshots than `result`.
+
+        Another driver may have obtained it after a purge, and the outcome keeps the approvals.
+        """
+        if not request.snapshots:  # A delegation's approvals follow the result's permits.
+            return ()
+        record = await self._resources.find_record(get_result_key(result.result_id))
+        used = decode(record.value, StoredResult).snapshots if record else {}
+        named = request.snapshots
+        return tuple(owner for owner in named if used.get(owner, named[owner]) != named[owner])
 
     async def _handle_wait(self, peer: Peer, request: AwaitJob) -> ExecutionReply | None:
         job = self._local_jobs.get_task((request.contract_id, request.run_id))

@@ -259,13 +259,16 @@ def _check_unpurged(
     request: PermitRequest, snapshot_ids: Iterable[str], stored_keys: Sequence[str]
 ) -> None:
     if any(get_purge_key(snapshot_id) in stored_keys for snapshot_id in snapshot_ids):
-        is_attaching = bool(request.contract.attached_runs)
-        raise RefusedError(
-            RefusalReason.INPUT_UNAVAILABLE,
-            request.issuer,
-            f"{request.issuer} has purged rows of a snapshot that the run pinned. "
-            + ("Compute its attached runs again." if is_attaching else "Start a new run."),
-        )
+        raise create_purge_error(request.issuer, request.contract)
+
+
+def create_purge_error(member: str, contract: Contract) -> RefusedError:
+    return RefusedError(
+        RefusalReason.INPUT_UNAVAILABLE,
+        member,
+        f"{member} has purged rows of a snapshot that the run pinned. "
+        + ("Compute its attached runs again." if contract.attached_runs else "Start a new run."),
+    )
 
 
 def _check_outcome(attempt: Attempt, outcome: Outcome | None) -> None:

@@ -5,19 +5,34 @@ from datetime import UTC, datetime
 
 import pytest
 
+from consentry.consent.contracts import get_contract_key
+from consentry.consent.messages import RequestApproval
+from consentry.consent.permits.open_permits import PERMIT_GROUP
 from consentry.escrow.messages import ExecuteRun
+from consentry.membership import upgrades
+from consentry.model.encoding import decode
+from consentry.transport.hedging import call_member
+from consentry.wire.consent import Approval
 from consentry.wire.contract import ScheduleDraft
+from consentry.wire.runs import Outcome, get_outcome_key
+from consentry.wire.signing import Signed
 from tests.support.simulator.alliance.clients import call_any_node
 from tests.support.simulator.alliance.data import TABLES
-from tests.support.simulator.alliance.quota_scenarios import OWNER, submit_draft, wait_for_outcome
+from tests.support.simulator.alliance.engine import FakeWorkspace
+from tests.support.simulator.alliance.quota_scenarios import (
+    OWNER,
+    _compute_slowly,
+    submit_draft,
+    wait_for_outcome,
+)
 from tests.support.simulator.alliance.quotas import apply_quota
 from tests.support.simulator.alliance.scenarios import delay_requests, start_workload
 from tests.support.simulator.alliance.users import ANALYST
 from tests.support.simulator.alliance.workload import OWNERS, REQUESTER
+from tests.support.simulator.mutation import Edit, apply_mutation
 from tests.support.simulator.runner import run_simulation
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run is pinned only once")
 @pytest.mark.parametrize("wait", ["escrow", "officer"])
 def test_pinned_run_continues_after_a_purge(wait):
     """A window has its approvals but no permit, or an ordinary run waits for another officer."""
@@ -47,7 +62,102 @@ def test_pinned_run_continues_after_a_purge(wait):
     assert status.state == "ready", status.message
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the quota check reserves no bytes")
+def get_signed_contract(machine, contract_id):
+    return decode(machine.ledger.get_local(get_contract_key(contract_id)).value, Signed)
+
+
+async def purge_while_waiting(workload, *, purge_count=1):
+    """Return the analyst of a run whose approvals the purges follow, with its escrow delayed."""
+    delay_requests(workload, ExecuteRun, seconds=10.0)
+    analyst = await submit_draft(workload)
+    for _ in range(purge_count):
+        await asyncio.sleep(15 if workload.world.counts["purges"] else 5)
+        await workload.purge_table(OWNER, TABLES[0])
+    delay_requests(workload)
+    return analyst
+
+
+@pytest.mark.parametrize("purge_count", [1, 2])
+def test_outcome_has_the_snapshot_after_the_last_purge(purge_count):
+    async def run_scenario():
+        async with start_workload(0, OWNERS) as workload:
+            analyst = await purge_while_waiting(workload, purge_count=purge_count)
+            status = await wait_for_outcome(workload, analyst)
+            number = workload.world.storages[OWNER].snapshot_numbers[TABLES[0]]
+            assert status.state == "ready", status.message
+            [machine] = workload.world.list_machines(REQUESTER)
+            record = machine.ledger.get_local(get_outcome_key(status.run_id))
+            [signed] = (a for a in decode(record.value, Outcome).approvals if a.member == OWNER)
+            return decode(signed.payload, Approval).snapshots, f"{TABLES[0]}.{number}"
+
+    snapshots, expected_id = run_simulation(run_scenario())
+    assert snapshots == {TABLES[0]: expected_id}
+
+
+def test_member_with_a_node_of_0_6_0_keeps_the_purged_pin(monkeypatch):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            return await wait_for_outcome(workload, await purge_while_waiting(workload))
+
+    monkeypatch.setattr(upgrades, "VERSION", "0.6.0")
+    assert run_simulation(run_scenario()).reason == "input_unavailable"
+
+
+def test_run_that_has_released_rows_is_not_pinned_again():
+    """A requester could otherwise execute a finished run once more, beyond `max_runs`."""
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            status = (await workload.run_analysis(workload.create_draft())).status
+            await workload.purge_table(OWNER, TABLES[0])
+            await asyncio.sleep(10)
+            [machine] = workload.world.list_machines(REQUESTER)
+            signed = get_signed_contract(machine, status.contract_id)
+            request = RequestApproval(signed, status.run_id, 0)
+            await machine.process.create_task(call_member(machine.transport, OWNER, request))
+
+    run_simulation(run_scenario())
+    edit = Edit("consent.approval.pins:is_replaceable", "not is_used", "True")
+    with apply_mutation([edit]), pytest.raises(AssertionError, match="pinned two snapshot sets"):
+        run_simulation(run_scenario())
+
+
+def test_second_purge_stops_an_execution_on_the_second_pin(monkeypatch):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            analyst = await purge_while_waiting(workload)
+            [machine] = workload.world.list_machines(OWNER)
+            while not workload.world.counts["released batches"]:
+                await asyncio.sleep(0.1)
+            await workload.purge_table(OWNER, TABLES[0])
+            open_permits = machine.ledger.list_open_local(PERMIT_GROUP)
+            await wait_for_outcome(workload, analyst)
+            return open_permits
+
+    monkeypatch.setattr(FakeWorkspace, "compute", _compute_slowly)
+    assert not run_simulation(run_scenario())
+    target = "consent.invalidation.dependents:DependentPermits._may_read"
+    edit = Edit(target, "*attempt.snapshots.values()", "")
+    with apply_mutation([edit]), pytest.raises(AssertionError, match="follows the purge"):
+        run_simulation(run_scenario())
+
+
+def test_escrow_returns_no_result_to_a_driver_with_the_purged_approval():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            purged_id = f"{TABLES[0]}.{workload.world.storages[OWNER].snapshot_numbers[TABLES[0]]}"
+            status = await wait_for_outcome(workload, await purge_while_waiting(workload))
+            [machine] = workload.world.list_machines(REQUESTER)
+            signed = get_signed_contract(machine, status.contract_id)
+            snapshots = {OWNER: {TABLES[0]: purged_id}}
+            request = ExecuteRun(signed, status.run_id, 0, snapshots, {}, 0)
+            call = call_member(machine.transport, status.escrow, request)
+            return await machine.process.create_task(call)
+
+    reply = run_simulation(run_scenario())
+    assert (reply.result, reply.waiting_for) == (None, (OWNER,))
+
+
 def test_backlog_that_waits_for_a_byte_quota_continues_after_a_purge():
     """Four windows become complete together, and the first release exhausts the daily bytes."""
 

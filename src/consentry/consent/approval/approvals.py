@@ -12,6 +12,7 @@ from consentry.consent.approval.attached_pins import list_attached_tables
 from consentry.consent.approval.children import Children
 from consentry.consent.approval.decisions import Assessment, Decisions, get_decision_prefix
 from consentry.consent.approval.index_records import create_index_records
+from consentry.consent.approval.pins import CLOCK_SKEW_SECONDS_MAX, replace_purged_pin
 from consentry.consent.approval.renewals import Renewals
 from consentry.consent.approval.schemas import (
     check_catalog_is_current,
@@ -57,6 +58,7 @@ from consentry.protocol.approving import (
     get_guard_keys,
 )
 from consentry.protocol.constraints import list_observers
+from consentry.protocol.issuing import create_purge_error
 from consentry.runtime.cpu import CpuMeter
 from consentry.runtime.pacing import Pacer
 from consentry.transport.interface import Peer
@@ -77,8 +79,6 @@ from consentry.wire.views import ExpectedDecision, WaitReason
 REVIEW_GROUP = "review"
 # In progress at once. Each waits for several ledger rounds, which a burst should share.
 _PROPOSALS_PER_MEMBER_MAX = 64
-# A `created_at` that is further ahead would extend the limit on `valid_for`.
-_CLOCK_SKEW_SECONDS_MAX = 3600.0
 
 
 def _create_approval(
@@ -286,6 +286,8 @@ class Approvals:
                 return "quota"
             return _create_approval(entry, 0, SlotRecord(request.run_id, {}), decision)
         slot, pin = await self._pin_run(entry, request, tables)
+        create_pin = partial(self._create_successor_pin, entry, pin)
+        pin = await replace_purged_pin(resources, entry, slot, pin, create_pin)
         if entry.contract.reuse and set(pin.snapshots.values()) <= {
             table.snapshot_id for table in current_tables.values()
         }:
@@ -355,7 +357,7 @@ class Approvals:
         if resources.member not in contract.approvers:
             raise PermissionDeniedError(f"{resources.member} is not an approver of the contract")
         check_expiry(resources.environment, contract.expires_at)
-        if contract.created_at > resources.environment.get_time() + _CLOCK_SKEW_SECONDS_MAX:
+        if contract.created_at > resources.environment.get_time() + CLOCK_SKEW_SECONDS_MAX:
             raise UnavailableError(  # Retryable, because either member's time may be wrong.
                 f"the contract's created_at is in the future of the clock of {resources.member}"
             )
@@ -380,6 +382,16 @@ class Approvals:
             {table.name: table.snapshot_id for table in pinned},
             {table.name: table.complete_through for table in pinned if table.complete_through},
         )
+
+    async def _create_successor_pin(self, entry: SignedContract, purged: SlotRecord) -> SlotRecord:
+        member, tables = self._resources.member, await self._list_tables(entry.contract)
+        end = get_window_end(entry.contract)
+        if not tables.keys() >= purged.snapshots.keys() or (
+            end is not None and await self._children.find_window_wait(entry, end, tables)
+        ):
+            raise create_purge_error(member, entry.contract)
+        pin = self._create_pin(entry.contract, purged.run_id, tables)
+        return replace(purged, snapshots=pin.snapshots, complete_through=pin.complete_through)
 
     async def _request_review(
         self, entry: SignedContract, run_id: str, assessment: Assessment, *, is_deferred: bool

@@ -6,15 +6,14 @@ from consentry.consent.approval.dependencies import (
     list_guard_keys,
     read_decisions,
 )
+from consentry.consent.approval.pins import find_pin
 from consentry.consent.contracts import Contracts
 from consentry.consent.resources.ledger import LedgerResources
-from consentry.model.encoding import decode
 from consentry.model.errors import NotFoundError
 from consentry.protocol.approving import check_unrevoked
 from consentry.protocol.attaching import create_attachment_error, create_origin_error
 from consentry.wire.contract import Contract
 from consentry.wire.origins import get_origin_id
-from consentry.wire.records import SlotRecord, get_slot_key
 from consentry.wire.storage import TableInfo
 
 
@@ -33,8 +32,9 @@ async def list_attached_tables(
             continue
         if resources.member not in origin.approvers:
             continue
-        record = await resources.find_decided_record(get_slot_key(run.contract_id, run.slot))
-        if record is None or (pin := decode(record.value, SlotRecord)).run_id != run.run_id:
+        # A result derives from the last pin, since none is replaced after a release.
+        pin = await find_pin(resources, run.contract_id, run.slot, lambda _: False)
+        if pin is None or pin.run_id != run.run_id:
             raise create_attachment_error(resources.member, "it has approved no such run")
         # Permits name the origin by an opaque id, which this member resolves by that record.
         key = get_origin_key(get_origin_id(run.contract_id))

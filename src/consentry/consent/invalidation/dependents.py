@@ -93,7 +93,9 @@ class DependentPermits:
         pin = self._ledger.get_local(get_slot_key(attempt.contract_id, attempt.slot))
         return pin is None or invalidated.contains_any(
             Dependency("snapshot", name)
-            for name in decode(pin.value, SlotRecord).snapshots.values()
+            # An attempt names the snapshots of any pin but the first.
+            for snapshots in (decode(pin.value, SlotRecord).snapshots, *attempt.snapshots.values())
+            for name in snapshots.values()
         )
 
     async def _involves(self, attempt: Attempt, invalidated: InvalidatedSet) -> bool:

@@ -6,6 +6,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from consentry.consent.approval.dependencies import list_approval_dependencies, resolve_origins
+from consentry.consent.approval.pins import find_pin, is_replaceable
 from consentry.consent.approval.policies import Policies, PolicyVersion
 from consentry.consent.approval.renewals import Renewals
 from consentry.consent.contracts import Contracts, SignedContract
@@ -17,7 +18,7 @@ from consentry.consent.resources.peers import PeerResources
 from consentry.ir.plan import Plan
 from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record
 from consentry.model.encoding import decode
-from consentry.model.errors import NotFoundError, RefusedError, UnavailableError
+from consentry.model.errors import NotFoundError, RefusalReason, RefusedError, UnavailableError
 from consentry.protocol.closing import find_route, get_return_evidence
 from consentry.protocol.issuing import (
     GuardedPermit,
@@ -41,7 +42,6 @@ from consentry.wire.records import (
     PermitRecord,
     SlotRecord,
     get_audit_index_fields,
-    get_slot_key,
 )
 from consentry.wire.runs import Outcome, get_outcome_key
 
@@ -140,7 +140,11 @@ class Permits:
             )
             try:
                 permit, guarded = decide_permit(self.check_attempt(peer, attempt, contract), state)
-            except RefusedError:
+            except RefusedError as error:
+                is_purged = error.reason is RefusalReason.INPUT_UNAVAILABLE
+                if pin is not None and is_purged and await is_replaceable(resources, entry, pin):
+                    # The driver then asks for the approval again, which has the new snapshots.
+                    raise UnavailableError(f"{resources.member} has to pin the run again") from None
                 # P4: a refusal is final, and no guarded append checks that `policy` is current.
                 policy = await self._policies.get_policy()
                 if policy.version == state.policy_version:
@@ -148,6 +152,7 @@ class Permits:
                 continue
             if write is None or write.guarded != guarded:
                 key = get_permit_key(attempt.attempt_id, guarded.variant)
+                await self._quotas.check_window_bytes(contract, attempt)
                 await self._quotas.reserve_running_slot(key, attempt)
                 write = self._start_append(entry, guarded)
             if not (refusals := await write.refusals):
@@ -218,9 +223,14 @@ class Permits:
         return PermitWrite(guarded, resources.tasks.start(append_record()))
 
     async def _find_pin(self, attempt: Attempt) -> SlotRecord | None:
-        key = get_slot_key(attempt.contract_id, attempt.slot)
-        record = await self._resources.find_decided_record(key)
-        return decode(record.value, SlotRecord) if record else None
+        """P4: only an attempt that names the snapshots of a later pin gets that one."""
+        named = attempt.snapshots.get(self._resources.member)
+        return await find_pin(
+            self._resources,
+            attempt.contract_id,
+            attempt.slot,
+            lambda pin: named in (None, pin.snapshots),
+        )
 
     async def _find_outcome(self, attempt: Attempt, contract: Contract) -> Outcome | None:
         resources, key = self._resources, get_outcome_key(attempt.run_id)

@@ -43,6 +43,8 @@ class Checker:
         self.purge_steps = {}  # (owner, snapshot id) -> the step at which its purge was confirmed
         self._signing_times = {}  # By contract id
         self._pins = {}  # (contract id, run id, approver) -> snapshots
+        self.purged_snapshots = set()  # (owner, snapshot id), from the start of its purge
+        self._released_pins = set()  # The keys of `_pins` under which rows or estimates have left
         self._attempts = {}  # Attempt id -> (attempt, step and time of its first permit request)
         self._issuers = defaultdict(set)  # By attempt id
         self.has_foreign_reference = False  # Some transaction names another owner's account
@@ -88,10 +90,19 @@ class Checker:
         """`run` is an approval or an attempt."""
         key = run.contract_id, run.run_id, member
         pinned = self._pins.setdefault(key, snapshots)
-        self._require(pinned == snapshots, "P4", f"{key} pinned two snapshot sets")
+        if pinned != snapshots:
+            # A lagging node may still sign a replaced pin, whose purged rows cannot be released.
+            is_replaced = self._is_purged(member, pinned) and key not in self._released_pins
+            is_allowed = is_replaced or self._is_purged(member, snapshots)
+            self._require(is_allowed, "P4", f"{key} pinned two snapshot sets")
+            if is_replaced and _get_snapshot_numbers(snapshots) > _get_snapshot_numbers(pinned):
+                self._pins[key] = snapshots
         requester = self.contracts[run.contract_id].requester
         is_started = (*key[:2], requester) in self._pins or requester == self.dishonest_member
         self._require(is_started, "P1", f"{key} names a run that its requester did not start")
+
+    def _is_purged(self, member, snapshots):
+        return any((member, name) in self.purged_snapshots for name in snapshots.values())
 
     def observe_revoke(self, member, record):
         if record.key.startswith("scope/"):
@@ -124,6 +135,7 @@ class Checker:
         )
         self._require(is_covered, "P1", f"{flow} is not a flow of the contract")
         pins = self._pins.get((contract_id, attempt.run_id, owner), {})
+        self._released_pins.add((contract_id, attempt.run_id, owner))
         for spec, slices in stream.inputs:
             is_pinned = all(item.snapshot_id == pins.get(spec.table) for item in slices)
             self._require(is_pinned, "P1", f"{flow}: {pins} was approved")
@@ -462,3 +474,7 @@ class Checker:
             is_complete = is_pinned and is_exact_cover(slices, read_id)
             is_allowed = is_complete or owner == self.dishonest_member
             self._require(is_allowed, "P4", f"{flow} reads {slices}, not all of {pinned}")
+
+
+def _get_snapshot_numbers(snapshots):
+    return [int(snapshots[table].rpartition(".")[2]) for table in sorted(snapshots)]

@@ -304,6 +304,8 @@ STANDING_SCENARIOS = (
 
 _VERIFY = "policy.children:verify_child"
 _CHILDREN = "consent.approval.children:Children"
+# As a member does while one of its nodes is down
+_KEEP_PURGED_PIN = Edit("consent.approval.pins:is_replaceable", "not is_used", "False")
 _CLAIM = f"{_CHILDREN}._claim_slot"
 
 MUTATIONS = {
@@ -345,7 +347,10 @@ MUTATIONS = {
     **group_mutations(
         purge_while_windows_wait,
         window_pins_before_it_waits=[
-            Edit("runs.driver:Driver._prepare_child", "await self._wait_for_parties(entry)", "pass")
+            Edit(
+                "runs.driver:Driver._prepare_child", "await self._wait_for_parties(entry)", "pass"
+            ),
+            _KEEP_PURGED_PIN,
         ],
     ),
     **group_mutations(
@@ -353,7 +358,8 @@ MUTATIONS = {
         window_pins_before_its_quota=[
             Edit(
                 "consent.approval.approvals:Approvals._approve_run", "request.is_scheduled", "False"
-            )
+            ),
+            _KEEP_PURGED_PIN,
         ],
     ),
     **group_mutations(
@@ -377,7 +383,7 @@ MUTATIONS = {
     ),
     **group_mutations(
         forge_children,
-        child_has_other_terms=[Edit(_VERIFY, "if child != create", "if False and create")],
+        child_has_other_terms=[Edit(_VERIFY, "if child != expected_child", "if False")],
         child_exceeds_limits=[
             Edit(_VERIFY, "if not is_within_limits", "if 0 and is_within_limits"),
             Edit(

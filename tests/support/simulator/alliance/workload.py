@@ -256,6 +256,7 @@ class Workload:
         snapshot_id = f"{table}.{numbers[table]}"
         numbers[table] += 1
         world.counts["purges"] += 1
+        world.checker.purged_snapshots.add((owner, snapshot_id))
         change = TableChange(TableInfo(table, (), f"{table}.{numbers[table]}", 1, 1, 0.0, ""), 1)
 
         async def purge_at_node(machine):
