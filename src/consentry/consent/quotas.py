@@ -23,7 +23,12 @@ from consentry.consent.resources.peers import PeerResources
 from consentry.consent.scopes import get_review_prefix
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import decode
-from consentry.model.errors import OverloadedError, RefusalReason, RefusedError
+from consentry.model.errors import (
+    OverloadedError,
+    PermissionDeniedError,
+    RefusalReason,
+    RefusedError,
+)
 from consentry.policy.quotas import Quota, find_quota
 from consentry.transport.interface import Peer, Request
 from consentry.wire.consent import Attempt
@@ -210,6 +215,25 @@ class Quotas:
         self._observe_admission(record)  # At once, so that concurrent requests count it.
         await resources.ledger.append([record])
         return None
+
+    async def claim_run_id(self, entry: SignedContract, run_id: str, slot: int) -> None:
+        """Raise `PermissionDeniedError` if `run_id` was admitted for another contract or slot.
+
+        That run's admission, byte limit and exemptions would otherwise cover this one too.
+        """
+        resources, requester = self._resources, entry.contract.requester
+        if self._find_quota(requester) is None:
+            return
+        key = _get_admission_key(run_id, requester)
+        claim = resources.create_closure(key, (entry.contract_id, slot))
+        if (chosen := resources.ledger.get_local(claim.key)) is None:
+            resources.charge_records([requester], [claim])
+            (chosen,) = await resources.ledger.decide([claim])
+        if chosen.value != claim.value:
+            raise PermissionDeniedError(
+                f"{resources.member} has admitted another run with the id {run_id}; "
+                "use a new idempotency key"
+            )
 
     async def _reserve_admission(self, quota: Quota, requester: str, run_id: str) -> str | None:
         """Return the name of the limit that excludes the run, or None if it may be admitted."""

@@ -307,9 +307,11 @@ class Approvals:
             return None
         is_pinned = partial(self._is_pinned, entry, request, assessment)
         reason = await self._quotas.admit_run(entry, request.run_id, is_pinned)
-        if reason is None and is_approved and not entry.contract.is_parent:
-            return self._quotas.delay_run(entry, request.run_id)
-        return reason
+        if reason is not None or entry.contract.is_parent:
+            return reason
+        if request.slot is not None:  # Else the run is this member's own.
+            await self._quotas.claim_run_id(entry, request.run_id, request.slot)
+        return self._quotas.delay_run(entry, request.run_id) if is_approved else None
 
     async def _awaits_quota(self, parent: SignedContract, request: RequestApproval) -> bool:
         """Apply the quotas to a window of `parent` before any member pins a snapshot for it."""
