@@ -12,7 +12,7 @@ from consentry.consent.approval.condition_warnings import (
 )
 from consentry.consent.approval.endorsements import get_endorsement_prefix, list_endorsements
 from consentry.consent.approval.index_records import create_index_records
-from consentry.consent.approval.policies import Policies
+from consentry.consent.approval.policies import Policies, PolicyVersion
 from consentry.consent.approval.schemas import find_rebound_column
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.resources.data import TableResources
@@ -24,7 +24,7 @@ from consentry.consent.scopes import (
     list_reviewed_scopes,
     list_scopes,
 )
-from consentry.ledger.interface import Record, get_next_void_key
+from consentry.ledger.interface import CLOSED_PREFIX, Record, get_next_void_key
 from consentry.model.encoding import compute_digest, decode, encode
 from consentry.policy.document import Policy
 from consentry.policy.evaluation import (
@@ -122,6 +122,8 @@ class Decisions:
             if self._policies.get_known_policy(records.get(POLICY_PREFIX)) is known:
                 break
         review = None if decision_prefix in records else records.get(review_prefix)
+        if review is not None and not is_by_officer and evaluation.action == "approve":
+            evaluation = self._keep_unpreviewed_review(entry, evaluation, known, review)
         reviewed = list_reviewed_scopes(review, entry.contract, member)
         if dropped := {get_scope_prefix(item): item for item in reviewed if item not in scopes}:
             records |= await self._resources.ledger.read_last(list(dropped))
@@ -189,6 +191,19 @@ class Decisions:
             next((generation.scope for generation, is_revoked in states if is_revoked), None),
             decision,
         )
+
+    def _keep_unpreviewed_review(
+        self, entry: SignedContract, evaluation: Evaluation, known: PolicyVersion, review: Record
+    ) -> Evaluation:
+        """A contract can become pending between the last check of a preview and the policy."""
+        is_withdrawn = self._resources.ledger.get_local(CLOSED_PREFIX + review.key) is not None
+        if is_withdrawn or known.may_approve_pending(entry.contract_id):
+            return evaluation
+        message = (
+            f"{evaluation.rule!r} of {self._resources.member} matches, but an officer must review "
+            f"it: the preview of policy version {known.version} did not list this contract"
+        )
+        return replace(evaluation, action="review", rule=None, message=message)
 
     async def find_violation(
         self, contract: Contract, policy: Policy, *, is_officer_size: bool = True

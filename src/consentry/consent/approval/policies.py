@@ -1,6 +1,6 @@
 """The version sequence of the member's policy."""
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from typing import Any, TypeVar
 
 from msgspec import Struct, ValidationError, convert, to_builtins
@@ -26,6 +26,7 @@ from consentry.wire.records import (
 
 _PROPOSAL_TOPIC = "policy_proposal"  # The subject is the version that a proposal would replace
 _PROPOSAL_PREFIX = f"{_PROPOSAL_TOPIC}."
+_ID_PREFIX_LENGTH = 20
 
 
 class PolicyVersion(Struct, frozen=True):
@@ -36,6 +37,12 @@ class PolicyVersion(Struct, frozen=True):
     # The last version that may be stricter than its predecessor, and so ended all retention terms
     retention_generation: int = 0
     text: str | None = None  # The YAML that `policy` was parsed from
+    # With `expected_effects`: the id prefixes of the pending contracts that its preview approved
+    previewed_ids: tuple[str, ...] | None = None
+
+    def may_approve_pending(self, contract_id: str) -> bool:
+        ids = self.previewed_ids
+        return ids is None or contract_id[:_ID_PREFIX_LENGTH] in ids
 
     @property
     def key(self) -> str:
@@ -118,11 +125,12 @@ class Policies:
         expected_version: int | None = None,
         text: str | None = None,
         outcome: RequestOutcome = UNRECORDED,
-        check_effects: Callable[[], Awaitable[None]] | None = None,
+        check_effects: Callable[[], Awaitable[Sequence[str]]] | None = None,
     ) -> PolicyVersion:
         """Return the new version. Raises `ConflictError` unless it follows `expected_version`.
 
-        Raises `PolicyPendingError` if it needs a second officer.
+        Raises `PolicyPendingError` if it needs a second officer. `check_effects` returns the ids of
+        the only pending contracts that the version may approve.
         """
         user.require_role("officer")
         resources = self._resources
@@ -132,9 +140,10 @@ class Policies:
             current = await self.get_policy()
             if expected_version in (None, current.version):
                 await self.check_policy(policy)
+                ids = None
                 if check_effects is not None:
-                    await check_effects()
-                return await self._create_successor(user, policy, current, text)
+                    ids = tuple(item[:_ID_PREFIX_LENGTH] for item in await check_effects())
+                return await self._create_successor(user, policy, current, text, ids)
             # A caller that sends no `request_id` may be repeating the request that is in force.
             if (expected_version, policy) == (current.version - 1, current.policy):
                 return (await resources.ledger.read([current.key]))[current.key]
@@ -180,7 +189,12 @@ class Policies:
         )
 
     async def _create_successor(
-        self, user: User, policy: Policy, current: PolicyVersion, text: str | None
+        self,
+        user: User,
+        policy: Policy,
+        current: PolicyVersion,
+        text: str | None,
+        previewed_ids: tuple[str, ...] | None,
     ) -> Record:
         """Return the record of the next version, or of a proposal if that needs another officer."""
         resources = self._resources
@@ -195,7 +209,9 @@ class Policies:
         version, generation = current.version + 1, current.retention_generation
         if current.policy.retained_inputs and list_loosenings(policy, current.policy):
             generation = version
-        successor = PolicyVersion(version, policy, user.name, first_officer, generation, text)
+        successor = PolicyVersion(
+            version, policy, user.name, first_officer, generation, text, previewed_ids
+        )
         return resources.create_record(successor.key, successor, topic=AUDIT_TOPIC)
 
 

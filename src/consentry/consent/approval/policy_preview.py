@@ -52,6 +52,10 @@ class PolicyPreviews:
 
     async def preview_policy(self, user: User, policy: Policy) -> PolicyPreview:
         """Raises what applying `policy` would raise for its names and postconditions."""
+        return (await self._create_preview(user, policy))[0]
+
+    async def _create_preview(self, user: User, policy: Policy) -> tuple[PolicyPreview, list[str]]:
+        """Also return the ids of all contracts that `policy` would approve."""
         await self._policies.check_policy(policy)
         current = await self._policies.get_policy()
         loosenings, first_officer = await self._policies.find_proposer(user, policy, current)
@@ -88,7 +92,7 @@ class PolicyPreviews:
             for name in ("approve", "reject", "end")
         ]
         names = {entry.name for entry in policy.entries}
-        return PolicyPreview(
+        preview = PolicyPreview(
             current.version,
             approved,
             rejected,
@@ -97,16 +101,18 @@ class PolicyPreviews:
             tuple(entry.name for entry in current.policy.entries if entry.name not in names),
             compute_digest(None if is_proposal else contract_ids),
         )
+        return preview, contract_ids[0]
 
-    async def check_effects(self, user: User, policy: Policy, expected_effects: str) -> None:
-        """Raise `ConflictError` unless a preview now has the digest `expected_effects`."""
-        preview = await self.preview_policy(user, policy)
+    async def check_effects(self, user: User, policy: Policy, expected_effects: str) -> list[str]:
+        """Return the ids that a preview approves, if it still has the digest `expected_effects`."""
+        preview, approved_ids = await self._create_preview(user, policy)
         if preview.effects_digest != expected_effects:
             raise ConflictError(
                 "the affected contracts have changed since the preview: the policy would now "
                 f"approve {preview.approved.count}, reject {preview.rejected.count} and end "
                 f"{preview.ended.count}. Nothing was applied; preview it again"
             )
+        return approved_ids
 
     async def _preview_contract(
         self, contract_id: str, policy: Policy, current: PolicyVersion
