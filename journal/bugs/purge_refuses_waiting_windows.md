@@ -9,6 +9,7 @@
 - **Test:** the scenarios `purge_while_windows_wait` and `purge_while_windows_wait_for_quota`, with their mutations, in `tests/simulation/alliance/test_promises.py`
 - **Rejected:** A second pin after the purge. It needs a proof that no permit of the first pin exists, nodes of 0.6.0 would apply later purges to the
   wrong pin, and "pinned once" (P4) would no longer hold. An approval without snapshots fails the same promise, since approvals are evidence.
+- **Later:** [A second pin](purge_refuses_pinned_run.md) was built after all, and fixed most of the two items below.
 - **Remains:** A purge still refuses a window that has its approvals: one that is executing, or is in an escrow's queue. So it does an ordinary run
   that waits for an officer. Both are expected failures in `tests/simulation/alliance/test_purges_of_pinned_runs.py`. The quota check reserves nothing,
   so a window also waits with its pins if another run takes the running slot or the last bytes between that check and its own approval.

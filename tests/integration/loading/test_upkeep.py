@@ -8,7 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from consentry import InvalidRequestError, PermissionDeniedError, RefusedError
+from consentry import InvalidRequestError, PermissionDeniedError
 from consentry.client.loading import methods
 from consentry.client.session import Endpoint
 from tests.integration.loading.test_cluster_loading import query, run_command
@@ -164,9 +164,7 @@ def test_erasure_purges_parts_ends_saved_steps_and_lists_results(alliance):
     assert list_step_tables() == [("branches",)]
     wait_until(lambda: count_copies() == 0)
     other_officer.approve(pinned_run.contract_id)
-    with pytest.raises(RefusedError) as exception_info:
-        pinned_run.fetch_result(60)
-    assert exception_info.value.reason == "input_unavailable"
+    assert pinned_run.fetch_result(60)["name"].to_pylist() == ["Anna"]
     assert analyst.submit(create_contract("customers")).fetch_result(60)["name"].to_pylist() == [
         "Anna"
     ]

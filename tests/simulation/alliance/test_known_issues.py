@@ -1,18 +1,14 @@
 """Expected failures: limits that block other work, and false statuses."""
 
 import asyncio
-from contextlib import suppress
 from dataclasses import replace
-from functools import partial
 
 import pytest
 
 from consentry.consent.approval import inbox
-from consentry.model.errors import ConflictError
 from consentry.runs import coordination
 from tests.simulation.alliance.test_escrow_work import finish_run
 from tests.simulation.alliance.test_limits import submit_burst
-from tests.support.simulator.alliance.consents import create_policy
 from tests.support.simulator.alliance.scenarios import start_workload
 from tests.support.simulator.alliance.users import OFFICER, Analyst
 from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
@@ -91,34 +87,6 @@ def test_new_run_of_an_approved_contract_is_not_pending_approval_during_an_outag
             return analyst.status.state
 
     assert run_scenario(get_state()) != "pending_approval"
-
-
-@expect_failure("the check and the write are two steps")
-def test_policy_is_not_applied_to_a_contract_that_its_preview_has_missed():
-    async def get_contract_state():
-        async with start_workload(0) as workload:
-            [owner], officer = workload.world.list_machines(OWNERS[0]), workload.officers[OWNERS[0]]
-            await workload.officers[REQUESTER].apply_policy(RESEARCH_POLICY)
-            policy, previews = create_policy(RESEARCH_POLICY), owner.services.policy_previews
-            preview = await owner.process.create_task(previews.preview_policy(OFFICER, policy))
-            analyst = Analyst(workload.world, REQUESTER)
-
-            async def check_and_receive_contract():
-                await previews.check_effects(OFFICER, policy, preview.effects_digest)
-                draft = workload.create_draft(owners=OWNERS[:1], purpose="research")
-                await workload.start(analyst.submit(draft))
-                await asyncio.sleep(1)
-
-            policies = owner.services.policies
-            policies.apply_policy = partial(
-                policies.apply_policy, check_effects=check_and_receive_contract
-            )
-            with suppress(ConflictError):
-                await officer.apply_policy(RESEARCH_POLICY)
-            await asyncio.sleep(10)
-            return await officer.get_state(analyst.status.contract_id)
-
-    assert run_scenario(get_contract_state()) == "pending"
 
 
 @expect_failure("a long inbox is read from the local replica")

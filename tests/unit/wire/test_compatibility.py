@@ -25,6 +25,9 @@ GUARDED_ADDITIONS: dict[str, str] = {
         "a node of version 6 refuses the run for such a row"
     ),
     "NORMAL response PreviewDecision.conditions": "the escrow refuses what a draft does not repeat",
+    "struct consentry.consent.approval.policies.PolicyVersion.previewed_ids": (
+        "a node of version 6 approves each pending contract that a rule matches"
+    ),
     "NORMAL request CancelTask": "a node of version 6 finishes the task, and nobody reads it",
     "NORMAL response CancelTask": "a node of version 6 finishes the task, and nobody reads it",
     "NORMAL request GetScanBacklog": "a node of version 6 fails it, and so gets no scan task",
