@@ -4,19 +4,22 @@
 - **Symptom:** Node 0 was stolen, and the others returned from disk snapshots. After `revoke-node 0`, a revoked table was released.
 - **Cause:** `ask_member` skipped a witness that did not verify, and read the lists of revocations only at a member that had been held.
   The peer counted as answered, so new witnesses displaced its lists.
-- **Fix:** A witness whose record is missing and whose signature does not verify makes the member read that peer's lists. The peer counts as
-  answered only after that. Such a witness still starts no hold.
+- **First fix:** A witness whose record is missing and whose signature does not verify makes the member read that peer's lists. The peer counts as
+  answered only after that. It started no hold, so a contract's revocation, a policy version or a revoked token stayed lost.
+- **Fix:** Such a witness starts a hold if a node of the member has created it: its signature is of a revoked key, or its nonce ends with a MAC under the
+  storage key. The MAC covers lost keys, fits the format of 0.6.0, and keeps a peer from forging a witness. A thief may have stored forged ones before the
+  revocation, so each key starts at most one hold, and the times in its witnesses do not advance the epoch.
 - **Cost:** One more request to such a peer. A thief who has the storage key and a colluding member can now also make a member that was never held
-  revoke scopes at a cold start, which officers must reinstate.
-- **Still open:** Without a hold, only the listed scopes return. A contract's revocation, a policy version or a revoked token stays lost if
-  every witness of it has a revoked key. `test_witness_with_revoked_key_protects_revocation_of_contract` is expected to fail.
+  revoke scopes at a cold start, which officers must reinstate. A thief can cause one needless hold, which a test used to forbid. With a colluding
+  member, whom the hold names, it can cause more until that member is removed. A witness keeps its size.
+- **Limit:** A witness that 0.6.0 created with a key that no member's document lists any more equals a peer's forgery, so it only restores the listed scopes.
 - **Test:** `tests/simulation/membership/test_unverified_witnesses.py`
-- **Rejected options:** A mutation shows the first failure. The others were not built.
+- **Rejected options:** None was built.
 
   | Option | Why not |
   |---|---|
-  | Accept a revoked key | The thief can start a hold, which voids every contract |
+  | Accept a revoked key without a limit | One forged witness with a high epoch starts a hold at every cold start |
   | Start a hold if a list names a missing revocation | The thief also has the storage key |
   | Count the peer as unanswered | One forged witness, stored before the revocation, blocks all flows to that peer for good |
-  | Accept a key that the ledger had not revoked before the cold start | Covers the reported steps, but lets the thief start one hold |
-  | Have a second node sign a witness of each change | Doubles the routine witnesses, and fails if both nodes are revoked. It is the likeliest next step |
+  | Accept a key that the ledger had not revoked before the cold start | Misses a keeper that first answers after a second cold start |
+  | Have a second node sign a witness of each change | Doubles the routine witnesses, and fails if both nodes are revoked. |

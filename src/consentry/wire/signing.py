@@ -38,6 +38,10 @@ class Signed(msgspec.Struct, frozen=True, array_like=True):
     def digest(self) -> str:
         return hashlib.sha256(self.payload).hexdigest()
 
+    @property
+    def key_id(self) -> bytes:
+        return self.signature[_SIGNATURE_BYTES:]
+
 
 class UnusableKeyError(UnavailableError):
     """The signer can sign again with its current key, or the verifier can learn of that key."""

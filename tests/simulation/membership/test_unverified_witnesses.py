@@ -4,13 +4,15 @@ import asyncio
 
 import pytest
 
+from consentry.consent.rollback import witnesses
 from consentry.consent.rollback.witness_keeper import GetWitness, StoreWitness, Witness
+from consentry.consent.rollback.witness_origin import create_witness
 from consentry.model.identity import Roster
 from consentry.model.membership import are_diverged
 from consentry.node.member_documents import AnnounceDocument, GetDocuments
 from consentry.wire.consent import Scope
 from consentry.wire.records import ScopeGeneration
-from consentry.wire.signing import Signer
+from consentry.wire.signing import Signed, Signer
 from tests.simulation.alliance.test_witnessed_revocations import (
     TABLE_SCOPE,
     get_state,
@@ -37,8 +39,16 @@ from tests.support.simulator.mutation import Edit, apply_mutation
 from tests.support.simulator.runner import run_simulation
 
 ASK_MEMBER = "consent.rollback.witnesses:Witnesses.ask_member"
+FORGED_TIME = 10**15
 ANNOUNCE = "node.member_documents:MemberDocuments._announce"
 SKIP_LISTS = Edit(ASK_MEMBER, "has_unverified_witness = True", "pass")
+SKIP_HOLD = Edit(ASK_MEMBER, "is_own_witness(resources.signer, signed)", "False")
+
+
+@pytest.fixture
+def witnesses_without_mac(monkeypatch):
+    """Create witnesses as release 0.6.0 does."""
+    monkeypatch.setattr(witnesses, "create_witness", lambda _, *fields: Witness(*fields))
 
 
 def list_peer_machines(world):
@@ -95,10 +105,12 @@ async def roll_back_and_revoke_signer(workload, scope):
 async def lose_revocation_with_revoked_key():
     workload = await start_alliance(0, {OWNER: 3})
     await roll_back_and_revoke_signer(workload, TABLE_SCOPE)
+    if (await get_hold(workload.world, OWNER)).is_held:
+        await end_hold(workload.world, OWNER)
     await require_refusal(workload)
 
 
-async def lose_revocation_with_lost_key(is_key_id_reused):
+async def lose_revocation_with_lost_key(is_key_id_reused, expects_hold):
     """No peer reports the lost keys, like one on release 0.6.0 that has fetched a later version."""
     workload = await start_alliance(0, {OWNER: 3})
     world, identity = workload.world, workload.world.identities[OWNER]
@@ -114,27 +126,38 @@ async def lose_revocation_with_lost_key(is_key_id_reused):
     replace_peer_handlers(world, GetDocuments, lambda *_: ())
     roll_back_with_identity(world, snapshot, identity.add_keys() if is_key_id_reused else identity)
     await asyncio.sleep(10)
-    assert not (await get_hold(world, OWNER)).is_held
+    world.require(
+        (await get_hold(world, OWNER)).is_held == expects_hold, "P2", "a wrong hold state"
+    )
     world.require(await has_revocation(world, TABLE_SCOPE), "P3", "a revocation was lost")
 
 
 def test_witness_with_revoked_key_restores_revocations():
     run_simulation(lose_revocation_with_revoked_key())
-    with apply_mutation([SKIP_LISTS]), pytest.raises(Violation, match=r"P[1235]"):
+    with apply_mutation([SKIP_LISTS, SKIP_HOLD]), pytest.raises(Violation, match=r"P[1235]"):
         run_simulation(lose_revocation_with_revoked_key())
 
 
 @pytest.mark.parametrize("is_key_id_reused", [False, True], ids=["unknown_id", "reused_id"])
+@pytest.mark.usefixtures("witnesses_without_mac")
 def test_witness_with_lost_key_restores_revocations(is_key_id_reused):
-    run_simulation(lose_revocation_with_lost_key(is_key_id_reused))
+    run_simulation(lose_revocation_with_lost_key(is_key_id_reused, expects_hold=False))
     with apply_mutation([SKIP_LISTS]), pytest.raises(Violation, match="was lost"):
-        run_simulation(lose_revocation_with_lost_key(is_key_id_reused))
+        run_simulation(lose_revocation_with_lost_key(is_key_id_reused, expects_hold=False))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=Violation, reason="A revoked key starts no hold, and lists omit contracts"
-)
-def test_witness_with_revoked_key_protects_revocation_of_contract():
+@pytest.mark.parametrize("is_key_id_reused", [False, True], ids=["unknown_id", "reused_id"])
+def test_witness_with_lost_key_starts_hold(is_key_id_reused):
+    run_simulation(lose_revocation_with_lost_key(is_key_id_reused, expects_hold=True))
+    with apply_mutation([SKIP_HOLD]), pytest.raises(Violation, match="wrong hold state"):
+        run_simulation(lose_revocation_with_lost_key(is_key_id_reused, expects_hold=True))
+
+
+@pytest.mark.parametrize("has_mac", [True, False])
+def test_witness_with_revoked_key_protects_revocation_of_contract(request, has_mac):
+    if not has_mac:
+        request.getfixturevalue("witnesses_without_mac")
+
     async def run_scenario():
         workload = await start_alliance(0, {OWNER: 3})
         world, analyst = workload.world, await workload.run_analysis(workload.create_draft())
@@ -145,9 +168,24 @@ def test_witness_with_revoked_key_protects_revocation_of_contract():
         world.require(is_held or is_revoked, "P2", "a revocation was lost")
 
     run_simulation(run_scenario())
+    with apply_mutation([SKIP_HOLD]), pytest.raises(Violation, match="was lost"):
+        run_simulation(run_scenario())
 
 
-async def restart_healthy_member(is_witness_forged):
+def forge_witnesses(world, identity, forger):
+    """A thief has the revoked key of node 0 and the storage key. A peer has neither."""
+    signer = Signer(OWNER, b"p" * 32, Roster([identity.info]))
+    if forger == "thief":
+        storage_key = world.list_machines(OWNER)[0].signer._storage_key
+        signer = Signer(OWNER, identity.signing_keys[0], Roster([identity.info]), b"", storage_key)
+    epochs = (FORGED_TIME, 0, FORGED_TIME + 1)
+    documents = (
+        signer.sign(create_witness(signer, epoch, FORGED_TIME, "0" * 32)) for epoch in epochs
+    )
+    return tuple(Signed(OWNER, item.payload, item.signature) for item in documents)
+
+
+async def restart_healthy_member(forger=None):
     workload = await start_alliance(0, {OWNER: 3})
     world, officer, identity = (
         workload.world,
@@ -157,25 +195,39 @@ async def restart_healthy_member(is_witness_forged):
     await officer.reinstate(SCOPE, await officer.revoke(SCOPE))
     for revoked_indexes in ([0], [], [1]):
         assert await rotate_keys(world, OWNER, revoked_indexes) == ()
-    if is_witness_forged:
-        thief = Signer(OWNER, identity.signing_keys[0], Roster([identity.info]))
-        witness = thief.sign(Witness(0, 1, "forged"))
-        replace_peer_handlers(world, GetWitness, lambda *_: (witness,))
+    if forger is not None:
+        replace_peer_handlers(
+            world, GetWitness, lambda *_: forge_witnesses(world, identity, forger)
+        )
+    if forger == "thief":
+        await restart_member(world)
+        assert 0 < world.list_machines(OWNER)[0].services.resources.hold.epoch < FORGED_TIME
+        await end_hold(world, OWNER)
     await restart_member(world)
     world.require(not (await get_hold(world, OWNER)).is_held, "liveness", "a needless hold")
     assert await get_state(world, SCOPE) == "reinstated"
     assert (await workload.run_analysis(workload.create_draft())).status.state == "ready"
 
 
-@pytest.mark.parametrize("is_witness_forged", [False, True])
-def test_revoked_key_starts_no_hold(is_witness_forged):
-    run_simulation(restart_healthy_member(is_witness_forged))
+def test_revoked_key_starts_no_hold():
+    run_simulation(restart_healthy_member())
 
 
-def test_accepting_revoked_key_lets_thief_start_hold():
-    edit = Edit(ASK_MEMBER, "Witness, UNREVOKED_KEYS)", "Witness, (*UNREVOKED_KEYS, 'revoked'))")
+def test_peer_cannot_forge_witness():
+    run_simulation(restart_healthy_member("peer"))
+    edit = Edit(ASK_MEMBER, "is_own_witness(resources.signer, signed)", "True")
     with apply_mutation([edit]), pytest.raises(Violation, match="needless hold"):
-        run_simulation(restart_healthy_member(is_witness_forged=True))
+        run_simulation(restart_healthy_member("peer"))
+
+
+def test_thief_starts_at_most_one_hold():
+    run_simulation(restart_healthy_member("thief"))
+    target = "consent.rollback.witnesses:Witnesses._has_started_hold"
+    edit = Edit(
+        target, "witness.epoch == resources.hold.epoch", "not resources.hold.is_held_locally"
+    )
+    with apply_mutation([edit]), pytest.raises(Violation, match="needless hold"):
+        run_simulation(restart_healthy_member("thief"))
 
 
 async def rotate_after_undetected_rollback():

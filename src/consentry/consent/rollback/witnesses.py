@@ -20,6 +20,7 @@ from consentry.consent.rollback.witness_keeper import (
     StoreWitness,
     Witness,
 )
+from consentry.consent.rollback.witness_origin import create_witness, is_own_witness
 from consentry.consent.rollback.witnessed_revocations import (
     LIST_COUNT,
     GetRevocationLists,
@@ -28,7 +29,7 @@ from consentry.consent.rollback.witnessed_revocations import (
 )
 from consentry.ledger.holds import COLD_START_GROUP, HOLD_PREFIX, create_hold_record
 from consentry.ledger.interface import CLOSED_PREFIX, GuardError, Record, get_next_void_key
-from consentry.model.encoding import encode
+from consentry.model.encoding import compute_digest, encode
 from consentry.model.errors import (
     ConsentryError,
     PermissionDeniedError,
@@ -50,10 +51,15 @@ _CHECK_TIMEOUT_SECONDS = 3.0
 _CHECK_TURN_SECONDS = 0.2  # Lets the first node ask for all
 _RECHECK_SECONDS_MAX = 60.0
 _ANSWER_PREFIX = "witness_answer/"
+_HELD_KEY_PREFIX = "witness_hold/"  # Names a revoked or lost key whose witness has started a hold
 WITNESS_PREFIXES = (WITNESS_PREFIX, _ANSWER_PREFIX, *KEPT_PREFIXES)
 
 
 _logger = logging.getLogger(__name__)
+
+
+def _get_held_key_marker(key_id: bytes) -> str:
+    return _HELD_KEY_PREFIX + compute_digest(key_id)[:32]
 
 
 @dataclass(slots=True)
@@ -142,7 +148,8 @@ class Witnesses:
         last = ledger.get_last_local(WITNESS_PREFIX)
         time = int(resources.environment.get_time() * 1000)
         time = max(time, int(last.key.split("/")[1]) + 1) if last else time
-        witness = Witness(resources.hold.epoch, time, resources.environment.create_id())
+        random_id = resources.environment.create_id()
+        witness = create_witness(resources.signer, resources.hold.epoch, time, random_id)
         record = resources.create_record(witness.key, None)
         retry = partial(retry_while_unavailable, resources.environment.random)
         with ledger.expedite_operations():
@@ -285,14 +292,21 @@ class Witnesses:
         has_unverified_witness = False
         for signed in reply[:WITNESS_COUNT_MAX]:
             try:
-                key = decode_document(signed, Witness).key
-                if signed.member == resources.member and resources.ledger.get_local(key) is None:
-                    witness = resources.signer.verify(signed, Witness, UNREVOKED_KEYS)
-                    await self._hold_if_lost(witness, member)
+                witness = decode_document(signed, Witness)
+            except PermissionDeniedError:
+                continue
+            if signed.member != resources.member or resources.ledger.get_local(witness.key):
+                continue
+            try:
+                resources.signer.verify(signed, Witness, UNREVOKED_KEYS)
             except (PermissionDeniedError, UnusableKeyError):
-                # It may be forged, so it starts no hold. It may also be genuine, with a key that
-                # was revoked or lost since, so the lists are read before new ones displace them.
+                # One of release 0.6.0 with a lost key cannot be told from a forgery, so it starts
+                # no hold. The lists are read before new ones displace them.
                 has_unverified_witness = True
+                if is_own_witness(resources.signer, signed):
+                    await self._hold_if_lost(witness, member, signed.key_id)
+            else:
+                await self._hold_if_lost(witness, member)
         has_been_held = resources.ledger.get_last_local(HOLD_PREFIX) is not None
         if (has_been_held or has_unverified_witness) and not await self._restore_from(member):
             return False
@@ -311,7 +325,16 @@ class Witnesses:
             await restore_revocations(self._resources, signed, member)
         return True
 
-    async def _hold_if_lost(self, witness: Witness, keeper: str) -> None:
+    async def _has_started_hold(self, witness: Witness, key_id: bytes) -> bool:
+        """Limit a thief to one hold. A witness that names the latest hold follows the theft."""
+        resources = self._resources
+        is_later = witness.epoch == resources.hold.epoch
+        return not is_later and bool(await resources.find_record(_get_held_key_marker(key_id)))
+
+    async def _hold_if_lost(
+        self, witness: Witness, keeper: str, key_id: bytes | None = None
+    ) -> None:
+        """`key_id` names a revoked or lost key, with which a thief may have chosen the times."""
         resources, ledger = self._resources, self._resources.ledger
         if witness.epoch < resources.hold.epoch or await resources.find_record(witness.key):
             return
@@ -321,10 +344,12 @@ class Witnesses:
                 last_hold = await resources.hold.refresh()
                 if witness.epoch < resources.hold.epoch:
                     return  # That hold covers the loss, so a replay cannot start another.
+                if key_id is not None and await self._has_started_hold(witness, key_id):
+                    return
                 description = f"{keeper} has seen a later state of this member's ledger"
-                now = max(
-                    resources.environment.get_time(), witness.time / 1000, witness.epoch / 1000
-                )
+                now = resources.environment.get_time()
+                if key_id is None:
+                    now = max(now, witness.time / 1000, witness.epoch / 1000)
                 nonce = resources.environment.create_id()
                 hold = create_hold_record(last_hold, now, nonce, "rollback", description)
                 event = EventRecord(
@@ -335,6 +360,8 @@ class Witnesses:
                 void = Record(get_next_void_key(last_void), b"", now)
                 event_key = f"event/rollback_detected.{nonce}"
                 records = [hold, void, Record(event_key, encode(event), now, topic=AUDIT_TOPIC)]
+                if key_id is not None:
+                    records.append(Record(_get_held_key_marker(key_id), b"", 0.0))
                 with suppress(GuardError):  # Another node is doing the same.
                     await ledger.append(records, [void.key])
                     _logger.warning("the member is on hold: %s", description)
