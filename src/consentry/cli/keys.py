@@ -66,6 +66,7 @@ def rotate_member_keys(
         statuses += filter(None, map(find_status, status_urls))
     document = max((item.document for item in statuses), key=lambda item: item.version)
     stored_identity, profile = identity, profile.add_revocations(document)
+    identity = identity.drop_recorded_revocations(document)
     identity = _follow_addresses(identity, document, revoked, lambda url: bool(find_status(url)))
     pending_indexes = set(identity.revoked_indexes).intersection(identity.unissued_indexes)
     is_repeated = revoked <= pending_indexes if revoked else identity.is_rotating

@@ -41,7 +41,7 @@ async def check_no_excluded_node(context: NodeContext) -> None:
             f"every reachable ledger is blank, and {' and '.join(names)} runs with a revoked key. "
             "If it is from a backup that precedes the theft, stop it, copy node.pem, roster.json "
             "and secrets.json from the output of `consentry member replace-node` into its "
-            "directory, and start it. Otherwise stop it or move its address"
+            "directory, and start it. Otherwise replace it"
         )
 
 

@@ -146,6 +146,20 @@ class MemberIdentity(Struct, frozen=True):
             unissued_indexes=unissued_indexes,
         )
 
+    def drop_recorded_revocations(self, document: MemberInfo) -> "MemberIdentity":
+        """Forget each pending revocation that the later `document` has, as in a restored backup.
+
+        Its node may have been replaced since.
+        """
+        recorded_keys = {key.verify_key for key in document.keys if key.is_revoked}
+        unrecorded_keys = (
+            k for k in self.keys if k.is_revoked and k.verify_key not in recorded_keys
+        )
+        pending = tuple(sorted({key.index for key in unrecorded_keys} & {*self.revoked_indexes}))
+        if document.version <= self.version or pending == self.revoked_indexes:
+            return self
+        return structs.replace(self, revoked_indexes=pending)
+
     def skip_lost_versions(self) -> "MemberIdentity":
         """Return a base for `add_keys` whose version exceeds any that a restore has lost.
 

@@ -30,6 +30,7 @@ def test_recovery_does_not_end_with_blank_ledgers_beside_a_revoked_backup(tmp_pa
         assert "bank_a/0 runs with a revoked key" in end_recovery(bank, exit_code=1)
 
         bank.kill_node(0)
+        assert "the only one may be at bank_a/0" in end_recovery(bank, exit_code=1)
         run_command("member", "replace-node", bank.member_directory, 0, "-o", tmp_path / "keys")
         for name in ("node.pem", "roster.json", "secrets.json"):
             shutil.copy(tmp_path / "keys" / name, bank.node_directories[0])
@@ -60,6 +61,21 @@ def test_repeated_revocation_skips_the_versions_that_a_rollback_has_lost(tmp_pat
         document = get_document(peer, bank.name)
         assert is_successor(document, lost_document)
         assert [node.index for node in document.list_revoked_nodes(lost_document.version)] == [2]
+
+
+def test_identity_from_an_interrupted_revocation_does_not_revoke_the_replacement(tmp_path):
+    with Bank(tmp_path, "bank_a", 3) as bank:
+        bank.start_nodes()
+        directory = MemberDirectory(bank.member_directory)
+        directory.store_identity(saved_identity := directory.load_identity().add_keys([2]))
+        change_keys(bank, "revoke-node", 2)
+        bank.replace_node(2)
+        version = directory.load_identity().version
+        for arguments, expected_indexes in [(("rotate-keys",), []), (("revoke-node", 1), [1])]:
+            directory.store_identity(saved_identity)
+            assert change_keys(bank, *arguments)["state"] == "acknowledged"
+            revoked_nodes = directory.load_identity().info.list_revoked_nodes(version)
+            assert [node.index for node in revoked_nodes] == expected_indexes
 
 
 @pytest.mark.parametrize("is_running", [True, False], ids=["running", "stopped"])

@@ -1,11 +1,12 @@
 """What a node has stored when it stops, reports a decision, or fails to end a recovery wait."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 
 from consentry.ledger.interface import Record
-from consentry.model.errors import UnavailableError
+from consentry.model.errors import ConflictError, UnavailableError
 from tests.support.simulator.ledger.scenarios import Scenario
 from tests.support.simulator.loop import Violation
 from tests.support.simulator.mutation import Edit, apply_mutation
@@ -52,6 +53,39 @@ def test_decided_audit_record_is_listed_by_every_majority(key, edit):
     run_simulation(list_decision_without_its_coordinator(record))
     with apply_mutation([edit]), pytest.raises(Violation, match="durability"):
         run_simulation(list_decision_without_its_coordinator(record))
+
+
+async def end_recovery_with_blank_majority(node_count):
+    scenario = await Scenario.start(0, node_count)
+    first, majority_count = scenario.machines[0], node_count // 2 + 1
+    await first.process.create_task(first.ledger.append([RECORD]))
+    await asyncio.sleep(5)
+    for machine in scenario.machines:
+        machine.crash()
+    for machine in scenario.machines[:majority_count]:
+        machine.restore()
+        machine.boot()
+
+    async def end_recovery():
+        await asyncio.sleep(5)
+        await first.process.create_task(first.ledger.end_recovery_wait("admin", "test"))
+
+    with suppress(ConflictError):
+        await end_recovery()
+    scenario.world.require(not first.ledger.is_active, "durability", "blank ledgers serve")
+    assert first.ledger.get_last_local("hold/") is None
+    scenario.machines[-1].boot()
+    await end_recovery()
+    assert first.ledger.get_local(RECORD.key) == RECORD
+
+
+@pytest.mark.parametrize("node_count", [3, 5])
+def test_recovery_does_not_end_with_blank_ledgers_while_a_node_is_missing(node_count):
+    run_simulation(end_recovery_with_blank_majority(node_count))
+    target = "ledger.replication.recovery:Recovery.waive_missing_nodes"
+    edit = Edit(target, "self._history.get_state().is_complete", "True")
+    with apply_mutation([edit]), pytest.raises(Violation, match="blank ledgers"):
+        run_simulation(end_recovery_with_blank_majority(node_count))
 
 
 def test_end_of_recovery_with_disagreeing_clocks_has_no_effect():

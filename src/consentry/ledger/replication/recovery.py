@@ -122,6 +122,12 @@ class Recovery:
             )
         if self._is_finished:
             raise ConflictError(f"node {self._environment.node} is not waiting for recovery")
+        if missing_nodes and not self._history.get_state().is_complete:
+            raise ConflictError(
+                "no reachable node has a whole ledger, so the only one may be at "
+                f"{' or '.join(map(str, missing_nodes))}. Start those nodes, or restore a backup. "
+                "If all disks and backups are lost, start a replacement of every node first"
+            )
         environment = self._environment
         now = environment.get_time()
         void = Record(
