@@ -4,14 +4,15 @@ import asyncio
 import os
 import shutil
 import sqlite3
+import tempfile
 import time
-from collections.abc import Iterator
-from contextlib import ExitStack, closing, suppress
+from collections.abc import AsyncIterator, Iterator
+from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from pathlib import Path
 
 from consentry.ledger.archive.files import DIRECTORY_NAME as ARCHIVE_DIRECTORY_NAME
 from consentry.ledger.archive.reader import ArchiveFileError
-from consentry.ledger.interface import CATALOG_PREFIX
+from consentry.ledger.interface import CATALOG_PREFIX, CLOSED_PREFIX, Record
 from consentry.ledger.replication.history import History
 from consentry.ledger.storage.database import copy_running_database, open_database
 from consentry.ledger.storage.store import Store
@@ -44,7 +45,6 @@ from consentry.tables.records import (
     LiveBlob,
     decode_value,
 )
-from consentry.wire.storage import Blob
 
 # A running node stores the record of a blob before it has copied the file from a peer.
 _BLOB_TIMEOUT_SECONDS = 10.0
@@ -67,10 +67,10 @@ def copy_node_directory(source: Path, destination: Path) -> list[str]:
         raise InvalidRequestError(f"{destination} is inside {source}")
     create_empty_directory(destination)
     try:
-        is_running, has_all_frames = _copy_files(source, destination, len(config.api_urls))
+        has_all_frames = _copy_files(source, destination, len(config.api_urls))
         destination.chmod(0o700)
         sync_tree(destination)  # Linux reports a failed write to one sync only.
-        missing_paths = _mark_and_verify_copy(destination, config, is_running)
+        missing_paths = _mark_and_verify_copy(destination, config)
         if not has_all_frames:
             missing_paths.add(LEDGER_FILE_NAME)
     except sqlite3.Error as error:
@@ -83,8 +83,8 @@ def copy_node_directory(source: Path, destination: Path) -> list[str]:
     return sorted(missing_paths)
 
 
-def _copy_files(source: Path, destination: Path, node_count: int) -> tuple[bool, bool]:
-    """Return whether the node in `source` is running, and whether its whole redo log was copied."""
+def _copy_files(source: Path, destination: Path, node_count: int) -> bool:
+    """Return whether the whole redo log was copied."""
     excluded = [ABANDONED_DIRECTORY_NAME, CONFIG_FILE_NAME, ENGINE_DIRECTORY_NAME, LOCK_FILE_NAME]
     excluded.append(f"*{INDEX_DIRECTORY_SUFFIX}")  # Key indexes, which a node builds again
 
@@ -109,24 +109,74 @@ def _copy_files(source: Path, destination: Path, node_count: int) -> tuple[bool,
                     source / LEDGER_FILE_NAME, destination / LEDGER_FILE_NAME
                 )
                 copy_tree()
-                if has_all_frames and not asyncio.run(
-                    _lacks_table_records(destination, node_count)
-                ):
+                if has_all_frames and asyncio.run(_complete_copy(source, destination, node_count)):
                     break
                 time.sleep(_POLL_SECONDS)
-            return True, has_all_frames
+            return has_all_frames
         copy_tree()
-    return False, True
+    return True
 
 
-async def _lacks_table_records(directory: Path, node_count: int) -> bool:
+@asynccontextmanager
+async def _open_store(directory: Path, node_count: int) -> AsyncIterator[Store]:
+    store = Store(open_database(directory / LEDGER_FILE_NAME, node_count))
+    try:
+        yield store
+    finally:
+        await store.commits.close()
+
+
+async def _complete_copy(source: Path, destination: Path, node_count: int) -> bool:
+    """Add the blobs that were in transit, and the deletion records of the results that are gone.
+
+    Returns False if the tables need a later copy of the ledger.
+    """
+
+    def copy_blobs(blobs: list[LiveBlob]) -> list[LiveBlob]:
+        """Return the `blobs` that are still missing."""
+        missing_blobs = []
+        for live in blobs:
+            name = f"{BLOB_DIRECTORY_NAME}/{live.blob.blob_id}"
+            if not (destination / name).exists():
+                _copy_file(source / name, destination / name)
+                if not (destination / name).exists():
+                    missing_blobs.append(live)
+        return missing_blobs
+
     with suppress(UnavailableError):  # The verification reports a corrupt ledger.
-        store = Store(open_database(directory / LEDGER_FILE_NAME, node_count))
-        try:
-            return bool(_list_current_parts(store)[1])
-        finally:
-            await store.commits.close()
-    return False
+        async with _open_store(destination, node_count) as store:
+            part_ids, incomplete_tables = _list_current_parts(store)
+            if incomplete_tables:
+                return False
+            blobs = copy_blobs(list(_iter_required_blobs(store, part_ids)))
+            for timeout_seconds in (0.0, _BLOB_TIMEOUT_SECONDS):
+                deadline = time.monotonic() + timeout_seconds
+                while blobs and time.monotonic() < deadline:
+                    await asyncio.sleep(_POLL_SECONDS)
+                    blobs = copy_blobs(blobs)
+                if not blobs:
+                    break
+                deletions = await _read_deletions(source, destination, node_count, blobs)
+                if any(live.expires_at is None for live in deletions):
+                    return False
+                store.store_records(list(deletions.values()))
+                blobs = [live for live in blobs if live not in deletions]
+    return True
+
+
+async def _read_deletions(
+    source: Path, destination: Path, node_count: int, blobs: list[LiveBlob]
+) -> dict[LiveBlob, Record]:
+    """Return the deletion records that the running node has of `blobs`."""
+    with tempfile.TemporaryDirectory(".tmp", dir=destination) as directory:
+        copy_running_database(source / LEDGER_FILE_NAME, Path(directory, LEDGER_FILE_NAME))
+        async with _open_store(Path(directory), node_count) as store:
+            deletions = {}
+            for live in blobs:
+                with suppress(ArchiveFileError):  # This copy has no archive, nor needs one.
+                    if record := store.get_record(CLOSED_PREFIX + BLOB_PREFIX + live.blob.blob_id):
+                        deletions[live] = record
+            return deletions
 
 
 def _copy_file(source: str | Path, destination: str | Path) -> None:
@@ -143,13 +193,13 @@ def _get_version(path: str | Path) -> tuple[int, int]:
     return status.st_size, status.st_mtime_ns
 
 
-def _mark_and_verify_copy(directory: Path, config: NodeConfig, is_running: bool) -> set[str]:
+def _mark_and_verify_copy(directory: Path, config: NodeConfig) -> set[str]:
     path, node_count = directory / LEDGER_FILE_NAME, len(config.api_urls)
     with closing(open_database(path, node_count, rebuilds_if_corrupt=True)) as database:
         was_initialized = database.set_initialized(False)
         if database.corruption is not None:
             database.delete_corrupt_records()
-    missing_paths = asyncio.run(list_missing_files(directory, config, was_initialized, is_running))
+    missing_paths = asyncio.run(list_missing_files(directory, config, was_initialized))
     # A node, unlike a backup, has a lock file. It is uninitialized from the loss of a frame, a
     # restore or its replacement until the end of its recovery.
     is_recovering = not was_initialized and (config.directory / LOCK_FILE_NAME).exists()
@@ -162,14 +212,12 @@ async def list_missing_files(
     directory: Path,
     config: NodeConfig,
     was_initialized: bool = True,
-    is_running: bool = False,
     *,
     is_current_only: bool = False,
 ) -> set[str]:
     """With `is_current_only`, the only required blobs are the parts of the current tables."""
     node_count = len(config.api_urls)
-    store = Store(open_database(directory / LEDGER_FILE_NAME, node_count))
-    try:
+    async with _open_store(directory, node_count) as store:
         for digest in store.archive.list_digests():
             with suppress(ArchiveFileError):
                 store.archive.read_verified_file(digest)
@@ -180,22 +228,16 @@ async def list_missing_files(
         for name in incomplete_tables:
             paths.add(f"{LEDGER_FILE_NAME} (table {name}: replace or drop it if this persists)")
         intact_paths = []
-        deadline = time.monotonic() + (_BLOB_TIMEOUT_SECONDS if is_running else 0)
-        for blob in _iter_required_blobs(store, part_ids):
+        for blob in (live.blob for live in _iter_required_blobs(store, part_ids)):
             if is_current_only and blob.blob_id not in part_ids:
                 continue
             name = f"{BLOB_DIRECTORY_NAME}/{blob.blob_id}"
             path = directory / name
-            while not path.exists() and time.monotonic() < deadline:
-                await asyncio.sleep(_POLL_SECONDS)
-                _copy_file(config.directory / name, path)
             if not path.exists() or compute_checksums(path)[0] != blob.checksum:
                 paths.add(name)
             else:
                 intact_paths.append(path)
         return paths | list_corrupt_credentials(directory, config.member, intact_paths)
-    finally:
-        await store.commits.close()
 
 
 def _list_current_parts(store: Store) -> tuple[set[str], list[str]]:
@@ -224,11 +266,11 @@ def _list_current_parts(store: Store) -> tuple[set[str], list[str]]:
     return part_ids, incomplete_tables
 
 
-def _iter_required_blobs(store: Store, current_part_ids: set[str]) -> Iterator[Blob]:
+def _iter_required_blobs(store: Store, current_part_ids: set[str]) -> Iterator[LiveBlob]:
     """A blob that no node has counts only while a current table needs it."""
     for entry in store.index.find_open_entries(BLOB_GROUP):
         live = decode_value(store.index.load_record(entry), LiveBlob)
         is_expired = live.expires_at is not None and live.expires_at <= time.time()
         is_lost = store.get_record(LOST_BLOB_PREFIX + live.blob.blob_id) is not None
         if live.blob.blob_id in current_part_ids or not (is_expired or is_lost):
-            yield live.blob
+            yield live

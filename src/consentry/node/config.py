@@ -173,6 +173,12 @@ def load_secrets(directory: Path) -> MemberSecrets:
     return MemberSecrets(content.signing_key, content.storage_key, content.data_key)
 
 
+def add_secrets_checksum(directory: Path) -> None:
+    """A file from before release 0.5.0 has none, so a backup could not detect its corruption."""
+    if read_versioned_file(directory / SECRETS_FILE_NAME, _SecretsFile).checksum is None:
+        write_secrets(directory, load_secrets(directory))
+
+
 def write_secrets(directory: Path, keys: MemberSecrets) -> None:
     content = _SecretsFile(**msgspec.structs.asdict(keys), checksum=_compute_secrets_checksum(keys))
     write_versioned_file(directory / SECRETS_FILE_NAME, content)

@@ -8,7 +8,7 @@ import resource
 import secrets
 import signal
 import time
-from contextlib import AsyncExitStack, closing
+from contextlib import AsyncExitStack, closing, suppress
 from functools import partial
 from pathlib import Path
 from random import SystemRandom
@@ -39,6 +39,7 @@ from consentry.node.config import (
     ENGINE_DIRECTORY_NAME,
     LEDGER_FILE_NAME,
     NodeConfig,
+    add_secrets_checksum,
     load_config,
     load_secrets,
 )
@@ -191,6 +192,8 @@ def _create_context(
     clock: MemberClock,
     fork_server: ForkServer | None,
 ) -> NodeContext:
+    with suppress(OSError):  # A node also starts on a full disk.
+        add_secrets_checksum(config.directory)
     member_secrets = load_secrets(config.directory)
     limits = config.limits
     blob_directory = config.directory / BLOB_DIRECTORY_NAME

@@ -9,6 +9,7 @@ from tests.support.production import (
     run_command,
     wait_until,
 )
+from tests.unit.node.test_backup import assert_backup_fails, corrupt_secret, remove_secrets_checksum
 
 
 def test_nodes_find_their_moved_peers(tmp_path):
@@ -39,6 +40,16 @@ def test_admin_ends_the_recovery_of_replacements_only(tmp_path):
         bank.start_nodes(expected_state="waiting")
         bank.run_as("admin", "node", "end-recovery", "--reason", "disk lost", "--yes")
         wait_until(lambda: bank.get_state(0) == "ready")
+
+
+def test_backup_verifies_an_old_storage_key_once_the_node_has_started(tmp_path):
+    with Bank(tmp_path, "bank_a", 1) as bank:
+        directory = bank.node_directories[0]
+        remove_secrets_checksum(directory)
+        bank.start_nodes()
+        bank.stop_node(0)
+        corrupt_secret(directory, "storage_key")
+        assert_backup_fails(directory, tmp_path, "secrets.json")
 
 
 def test_truncated_certificate_leaves_the_old_one_in_use(tmp_path):

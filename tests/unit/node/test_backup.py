@@ -240,7 +240,7 @@ def remove_secrets_checksum(directory):
             "storage_key",
             False,
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="no checksum or result verifies the key"
+                strict=True, raises=AssertionError, reason="the directory has no copy of the key"
             ),
         ),
     ],
