@@ -31,7 +31,7 @@ records, and bounds the verifier's memory by one batch.
 
 A release record does not prove that bytes left: a refused append can still be copied between
 replicas. Comparing its time with a revocation's would therefore raise false alarms, even with
-perfect clocks, and the verifier does not do it.
+perfect clocks, so the verifier [consults its closing record](bugs/audit_verify_accepts_late_release.md).
 
 An owner verifies only the approvers' entries of a permit set but stores the set as received. The first
 version decoded every entry, so one malformed extra entry from a peer would have made every later

@@ -1,6 +1,5 @@
 """Verifies an audit export offline, against member files."""
 
-import math
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
@@ -17,6 +16,7 @@ from consentry.model.identity import KeyState, MemberInfo, Roster
 from consentry.model.membership import merge_keys, verify_member_document
 from consentry.wire.audit_export import (
     EXPORT_FORMAT_VERSION,
+    Acknowledgment,
     EvidenceLine,
     ExportLine,
     ExportSeal,
@@ -53,6 +53,7 @@ _VerifiedAttempt = tuple[Attempt, Contract, tuple[str, ...], dict[str, str]]
 _Signers = dict[str, dict[bytes, Roster]]
 
 CLOCK_SKEW_SECONDS_MAX = 3600.0  # Between the nodes of the exporter
+_CLOCK_STEP_SECONDS_MAX = 300.0  # Of an only node, if an acknowledgment has no `release_time_max`
 LINE_BYTES_MAX = 64 * 1024 * 1024
 PROBLEM_COUNT_MAX = 100
 _RECENT_PERMIT_COUNT = 1000  # A `target_size` record is written together with its permit
@@ -73,6 +74,11 @@ class ReleaseTrace(Struct, frozen=True):
     release: ReleaseRecord
     approved_by: tuple[str, ...]  # Officers or "rule:<name>"; empty if the member is no approver
     permit_issuers: tuple[str, ...]
+
+
+class _Revocation(Struct, frozen=True):
+    acknowledged_at: float
+    release_time_max: float | None
 
 
 class ExportReport(Struct, frozen=True):
@@ -103,8 +109,8 @@ def verify_export(
     signers: _Signers = defaultdict(dict)
     for member in sorted(members, key=lambda item: item.version):
         signers[member.name][member.verify_key] = Roster([member])
-    header, last_hash, revocation_times = _verify_integrity(file, signers)
-    verifier = _ReleaseVerifier(header.member, signers, revocation_times)
+    header, last_hash, revocations = _verify_integrity(file, signers)
+    verifier = _ReleaseVerifier(header.member, signers, revocations)
     record_count = release_count = problem_count = 0
     problems = []
     is_batch_complete = False
@@ -177,8 +183,8 @@ def _iter_lines(file: BinaryIO) -> Iterator[tuple[int, ExportLine]]:
 
 def _verify_integrity(
     file: BinaryIO, signers: _Signers
-) -> tuple[HeaderLine, str, dict[str, float]]:
-    """Return the header, the sealed hash, and when each revocation was acknowledged."""
+) -> tuple[HeaderLine, str, dict[str, set[_Revocation]]]:
+    """Return the header, the sealed hash, and the acknowledgments by key."""
     lines = (line for _, line in _iter_lines(file))
     header = next(lines, None)
     if not isinstance(header, HeaderLine):
@@ -191,12 +197,15 @@ def _verify_integrity(
     if header.member not in signers:
         raise InvalidExportError(f"the member file of the exporter, {header.member}, is required")
     _adopt_documents(header.documents, signers)
-    revocation_times: dict[str, float] = {}
+    revocations: dict[str, set[_Revocation]] = defaultdict(set)
     for line in lines:
         if isinstance(line, SealLine):
             break
         if isinstance(line, RecordLine) and line.key.startswith("closed/scope/"):
-            revocation_times[line.key] = min(line.time, revocation_times.get(line.key, line.time))
+            time_max = None
+            with suppress(msgspec.DecodeError):
+                time_max = msgspec.json.decode(line.value, type=Acknowledgment).release_time_max
+            revocations[line.key].add(_Revocation(line.time, time_max))
     else:
         raise InvalidExportError("the export is truncated: it does not end with a seal")
     if next(lines, None) is not None:
@@ -207,18 +216,29 @@ def _verify_integrity(
         raise InvalidExportError(f"the seal does not match the member file: {error}") from None
     if line.seal.member != header.member or seal.last_hash != line.previous_hash:
         raise InvalidExportError(f"the lines differ from those that {header.member} sealed")
-    return header, seal.last_hash, revocation_times
+    return header, seal.last_hash, revocations
 
 
 def _adopt_documents(documents: Iterable[MemberInfo], signers: _Signers) -> None:
-    """Add the keys of each later document that the root of a member file has signed."""
-    for document in documents:
-        roster = signers.get(document.name, {}).get(document.verify_key)
-        if roster and (trusted := roster.get_member(document.name)).version < document.version:
-            with suppress(PermissionDeniedError):
-                verify_member_document(document, trusted)
-                keys = merge_keys([trusted, document])  # A document lists only the latest keys.
-                roster.replace_members([replace(document, keys=keys)])
+    """Add the keys of each document that the root of a member file has signed.
+
+    A document lists only the latest keys.
+    """
+    for document in sorted(documents, key=lambda item: item.version):
+        if not (roster := signers.get(document.name, {}).get(document.verify_key)):
+            continue
+        with suppress(PermissionDeniedError):
+            verify_member_document(document, trusted := roster.get_member(document.name))
+            if trusted.version < document.version:
+                roster.replace_members([replace(document, keys=merge_keys([trusted, document]))])
+                continue
+            # A key that the member file no longer lists may have been revoked, so it seals nothing.
+            dropped_keys = tuple(
+                replace(key, end_version=trusted.version, is_revoked=True)
+                for key in document.keys
+                if roster.find_key(document.name, key.key_id) is None
+            )
+            roster.replace_members([replace(trusted, keys=(*dropped_keys, *trusted.keys))])
 
 
 def _verify_document(
@@ -249,11 +269,15 @@ def _keeps_filter(row_filter: str | None, approved_filter: str | None) -> bool:
 class _ReleaseVerifier:
     """Checks the releases of one member against the evidence of the current batch."""
 
-    def __init__(self, member: str, signers: _Signers, revocation_times: dict[str, float]) -> None:
+    def __init__(
+        self, member: str, signers: _Signers, revocations: dict[str, set[_Revocation]]
+    ) -> None:
         self._member = member
         self._signers = signers
-        self._revocation_times = revocation_times
-        self._revoked_at: dict[str, float] = {}  # By attempt id, like `_attempts`
+        self._revocations = revocations
+        self._attempt_revocations: dict[str, list[_Revocation]] = {}  # By attempt id
+        documents = (roster.get_member(member) for roster in signers[member].values())
+        self._has_one_node = not any(key.index for item in documents for key in item.list_keys())
         self._recent_permits: deque[RecordLine] = deque(maxlen=_RECENT_PERMIT_COUNT)
         self._evidence: dict[str, Raw] = {}
         # The streams of one attempt share its signatures, which dominate the cost.
@@ -266,7 +290,7 @@ class _ReleaseVerifier:
     def clear_evidence(self) -> None:
         self._evidence.clear()
         self._attempts.clear()
-        self._revoked_at.clear()
+        self._attempt_revocations.clear()
 
     def verify_other_record(self, line: RecordLine) -> None:
         """Compare a `target_size` with its permit, unless that precedes the export's period."""
@@ -312,15 +336,31 @@ class _ReleaseVerifier:
         return ReleaseTrace(line.time, release, approved_by, contract.approvers)
 
     def _verify_time(self, line: RecordLine, release: ReleaseRecord) -> None:
-        delay_seconds = line.time - self._revoked_at.get(release.attempt_id, math.inf)
-        if delay_seconds <= CLOCK_SKEW_SECONDS_MAX:
+        key, closure = f"closed/{line.key}", None
+        if not (revocations := self._attempt_revocations.get(release.attempt_id)):
             return
+        if key in self._evidence:
+            closure = self._get_evidence(key, ReleaseClosure)
         # A node that has missed a revocation logs a release, which the other nodes then refuse.
-        if self._get_evidence(f"closed/{line.key}", ReleaseClosure) != ReleaseClosure(0, False):
-            raise InvalidExportError(
-                f"its time is {delay_seconds:.0f} s after the acknowledgment of a revocation, "
-                "which only a wrong clock at one of the member's nodes could explain"
-            )
+        if closure == ReleaseClosure(0, False):
+            return
+        has_started = self._has_one_node or (closure is not None and closure.byte_count > 0)
+        for revocation in revocations:
+            delay_seconds = line.time - revocation.acknowledged_at
+            time_max, tolerance_seconds = revocation.release_time_max, CLOCK_SKEW_SECONDS_MAX
+            if time_max is None:
+                if self._has_one_node:
+                    tolerance_seconds = _CLOCK_STEP_SECONDS_MAX
+            elif has_started and line.time > time_max:
+                raise InvalidExportError(
+                    "it is later than every release that preceded a revocation which covers it "
+                    f"({delay_seconds:+.3f} s from the acknowledgment)"
+                )
+            if delay_seconds > tolerance_seconds:
+                raise InvalidExportError(
+                    f"its time is {delay_seconds:.0f} s after the acknowledgment of a revocation, "
+                    "which only a wrong clock at one of the member's nodes could explain"
+                )
 
     def _verify_attempt(self, attempt_id: str) -> _VerifiedAttempt:
         # 1. The permit set describes this attempt.
@@ -356,8 +396,8 @@ class _ReleaseVerifier:
         keys = (
             f"closed/{item.revocation_key}" for item in scopes if item.scope.kind != "retention"
         )
-        times = (self._revocation_times.get(key, math.inf) for key in keys)
-        self._revoked_at[attempt_id] = min(times, default=math.inf)
+        revocations = [item for key in keys for item in self._revocations.get(key, ())]
+        self._attempt_revocations[attempt_id] = revocations
         decision_key = get_sequence_key(f"decision/{attempt.contract_id}/", 0)
         decision = self._get_evidence(decision_key, DecisionRecord)
         if not decision.is_approved:

@@ -126,6 +126,8 @@ class Roster:
         self.has_revocations = False  # Whether a change has brought a revoked key
         # The last entry of each removed member, which is still asked to stop its attempts
         self.former_members: dict[str, MemberInfo] = {}
+        # By member id: enough earlier documents to list the keys that the latest one has dropped
+        self.earlier_documents: dict[bytes, list[MemberInfo]] = {}
 
     def __contains__(self, name: object) -> bool:
         return name in self._members

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from consentry.model.encoding import compute_digest, encode
 from consentry.model.errors import ConflictError, InvalidRequestError, PermissionDeniedError
 from consentry.model.files import read_versioned_file, write_versioned_file
-from consentry.model.identity import MemberInfo, NodeKey
+from consentry.model.identity import MemberInfo, NodeKey, Roster
 
 MEMBER_FILE_BYTES_MAX = 64 * 1024
 KEY_COUNT_MAX = 200  # In one member's document
@@ -158,6 +158,14 @@ def merge_keys(documents: Iterable[MemberInfo]) -> tuple[NodeKey, ...]:
     keys = sorted((key for item in documents for key in item.list_keys()), key=_rank_key_state)
     merged = {(key.key_id, key.index, key.verify_key): key for key in keys}.values()
     return tuple(sorted(merged, key=lambda k: (k.first_version, k.index, -(k.created_at or 0))))
+
+
+def retain_expiring_keys(roster: Roster, document: MemberInfo) -> None:
+    """Keep `document` if no earlier one has its older keys, which later versions will drop."""
+    if old_keys := {key.verify_key for key in document.keys[: -KEY_COUNT_MAX // 2]}:
+        retained = roster.earlier_documents.setdefault(document.verify_key, [])
+        if old_keys.difference(key.verify_key for item in retained for key in item.keys):
+            retained.append(document)
 
 
 def _rank_key_state(key: NodeKey) -> tuple[bool, bool]:

@@ -31,6 +31,7 @@ from consentry.model.membership import (
     check_not_diverged,
     compute_member_fingerprint,
     is_successor,
+    retain_expiring_keys,
 )
 from consentry.node.config import ROSTER_FILE_NAME
 from consentry.runtime.environment import Environment
@@ -265,6 +266,7 @@ class RosterStore:
         for document in documents:
             if document.version >= self._get_latest_document(document).version:
                 self._latest_documents[document.name, document.verify_key] = document
+            retain_expiring_keys(self._environment.roster, document)
 
     def _get_latest_document(self, document: MemberInfo) -> MemberInfo:
         """Return the latest recorded document of the same member, or `document` if none is."""

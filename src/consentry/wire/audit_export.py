@@ -10,6 +10,7 @@ from msgspec import Raw, Struct
 
 from consentry.model.encoding import Tagged
 from consentry.model.identity import MemberInfo
+from consentry.wire.records import ScopeRecord
 from consentry.wire.signing import Signed
 
 EXPORT_FORMAT_VERSION = 3
@@ -42,6 +43,14 @@ class RecordLine(_Line, frozen=True, tag="record"):
 
 class EvidenceLine(RecordLine, frozen=True, tag="evidence"):
     """A ledger record that a record in the following batch depends on."""
+
+
+class Acknowledgment(ScopeRecord, frozen=True):
+    """The value of `closed/<revocation key>`."""
+
+    # No release that preceded the revocation has a later time, however the clocks were set.
+    # None up to release 0.6.0, or if the audit trail could not be read.
+    release_time_max: float | None = None
 
 
 class ExportSeal(Tagged, frozen=True):

@@ -11,9 +11,16 @@ import pytest
 from consentry.client.audit_verification import _adopt_documents
 from consentry.model.documents import DOCUMENT_BYTES_MAX
 from consentry.model.identity import Roster
-from consentry.model.membership import KEY_COUNT_MAX, are_diverged, is_successor
+from consentry.model.membership import (
+    KEY_COUNT_MAX,
+    are_diverged,
+    is_successor,
+    retain_expiring_keys,
+)
 from consentry.node.member_directory import MemberDirectory
 from consentry.node.provisioning import Endpoint, create_member
+from consentry.wire.audit_export import HeaderLine
+from tests.support.audit_trail import Trail
 
 ENDPOINTS = [Endpoint(f"10.0.0.{index}", 1, 2, 3) for index in range(5)]
 
@@ -70,17 +77,27 @@ def test_rotations_continue_beyond_the_key_limit():
     assert all(roster.find_key("bank_01", key.key_id) for key in (*first.keys, *identity.keys))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an export has only the latest document"
-)
 def test_export_verifies_with_a_key_that_neither_the_file_nor_the_latest_document_lists():
-    first = create_member("bank_01", ENDPOINTS)
-    second = identity = first.add_keys().retire_keys()
-    for _ in range(KEY_COUNT_MAX // len(ENDPOINTS)):
+    identity, documents = create_member("bank_01", ENDPOINTS), []
+    for _ in range(3 * KEY_COUNT_MAX // len(ENDPOINTS)):
+        documents.append(identity.info)
         identity = identity.add_keys().retire_keys()
-    roster = Roster([first.info])
-    _adopt_documents([identity.info], {"bank_01": {first.info.verify_key: roster}})
-    assert roster.find_key("bank_01", second.keys[-1].key_id)
+    trail = Trail()
+    exporter_roster = trail.log._environment.roster
+    exporter_roster.former_members["bank_09"] = documents[-1]
+    for document in (documents[-1], *documents):  # In the order of a node's start
+        retain_expiring_keys(exporter_roster, document)
+    header = msgspec.json.decode(trail.export_lines()[0], type=HeaderLine)
+    assert len(header.documents) <= 6
+
+    for member_file in (documents[0], documents[60], documents[-1]):
+        roster = Roster([member_file])
+        _adopt_documents(header.documents, {"bank_01": {member_file.verify_key: roster}})
+        for key in (key for document in documents for key in document.keys[-len(ENDPOINTS) :]):
+            verify_key, state = roster.find_key("bank_01", key.key_id)
+            assert verify_key == key.verify_key
+            # The member file cannot show whether a key that it has dropped was revoked.
+            assert (state == "revoked") == (key.first_version < member_file.keys[0].first_version)
 
 
 def test_concurrent_command_cannot_change_the_identity(tmp_path):

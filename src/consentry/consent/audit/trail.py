@@ -208,7 +208,9 @@ class AuditLog:
         member, now = self._environment.member, self._environment.get_time()
         chain = _HashChain()
         roster = self._environment.roster
-        documents = tuple(m for m in (*roster, *roster.former_members.values()) if m.version > 1)
+        latest = (m for m in (*roster, *roster.former_members.values()) if m.version > 1)
+        earlier = (item for items in roster.earlier_documents.values() for item in items)
+        documents = tuple(dict.fromkeys((*earlier, *latest)))
         chunk = chain.add_line(
             HeaderLine("", EXPORT_FORMAT_VERSION, member, user.name, now, since, until, documents)
         )

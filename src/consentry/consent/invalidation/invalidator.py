@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from dataclasses import dataclass, field
 
 from consentry.consent.approval.renewals import RENEWAL_GROUP
@@ -31,6 +31,8 @@ class Invalidation:
     records: Sequence[Record]  # The guard of each dependent permit names one of their keys
     create_acknowledgment: Callable[[], list[Record]] = list
     create_notifications: Callable[[], Awaitable[list[Record]]] | None = None
+    # Runs while the permits are closed, and ends before `create_acknowledgment` is called
+    prepare_acknowledgment: Callable[[], Coroutine[None, None, None]] | None = None
     task: asyncio.Task[None] = field(init=False)  # Ends once nothing more can leave
     closer: PermitCloser | None = field(default=None, init=False)  # Set once `records` are stored
     permit_count: int = field(default=0, init=False)  # The dependent permits that were open
@@ -98,12 +100,16 @@ class Invalidator:
         # A restored ledger has forgotten permits, and a witness reveals a later rollback.
         older_attempts = resources.tasks.start(self._older_attempts.wait_until_closed())
         witness = resources.tasks.start(self._witnesses.publish())
+        prepare = invalidation.prepare_acknowledgment
+        preparation = resources.tasks.start(prepare()) if prepare else None
         records = await closer.close_permits()
         closed_at = get_time()
         if self._older_attempts.waiting_for:
             ledger.publish(records)
         await older_attempts
         await witness
+        if preparation is not None:
+            await preparation
         records = [*records, *invalidation.create_acknowledgment()]
 
         async def append_acknowledgment() -> None:

@@ -2,9 +2,10 @@
 
 import asyncio
 import re
+from contextlib import suppress
 from dataclasses import dataclass, field
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from consentry.consent.invalidation.coverage import Coverage, CoverageReport
 from consentry.consent.invalidation.holdings import Holdings
@@ -25,9 +26,11 @@ from consentry.model.errors import (
     InvalidRequestError,
     NotFoundError,
     RevocationPendingError,
+    UnavailableError,
 )
 from consentry.model.identity import User
 from consentry.runtime.tasks import gather_or_cancel, retry_while_unavailable
+from consentry.wire.audit_export import Acknowledgment
 from consentry.wire.consent import Scope
 from consentry.wire.records import (
     AUDIT_TOPIC,
@@ -42,6 +45,8 @@ _RESUME_DELAY_SECONDS = 1.0
 # On busy nodes, the delay grows by the duration of this many ledger rounds, up to the maximum.
 _RESUME_DELAY_ROUND_COUNT = 16
 _RESUME_EXTRA_SECONDS_MAX = 4.0
+# Another node's release may be in flight during the read of the audit trail.
+_CLOCK_SKEW_SECONDS = 5.0
 _RESULT_RETENTION_SECONDS = 60.0  # For a client whose request ends between two of its calls
 
 
@@ -325,12 +330,23 @@ class Revocations:
 
     def _resume(self, record: Record) -> Invalidation:
         resources, value = self._resources, decode(record.value, ScopeRecord)
-        target = value.target
+        target, release_time_max = value.target, None
+
+        async def read_release_time_max() -> None:
+            """The revocation is stored, so the guard of every later release fails."""
+            nonlocal release_time_max
+            environment, ledger = resources.environment, resources.ledger
+            with suppress(UnavailableError), ledger.expedite_operations():
+                last = await ledger.list_records(AUDIT_TOPIC, limit=1, is_descending=True)
+                has_peers = len(environment.roster.get_member(resources.member).nodes) > 1
+                now = environment.get_time() + (_CLOCK_SKEW_SECONDS if has_peers else 0.0)
+                release_time_max = max([now, *(item.time for item in last)])
 
         def create_acknowledgment() -> list[Record]:
+            acknowledgment = Acknowledgment(**asdict(value), release_time_max=release_time_max)
             return [
                 resources.create_record(f"index/{record.key}", value, topic=_SCOPE_TOPIC),
-                self._create_record(CLOSED_PREFIX + record.key, value),
+                self._create_record(CLOSED_PREFIX + record.key, acknowledgment),
                 *self._older_attempts.create_markers(record.key),
                 self._holdings.create_pending_deletion(target),
             ]
@@ -355,6 +371,7 @@ class Revocations:
             [record, *create_entry_records(record)],
             create_acknowledgment,
             create_webhook_records,
+            read_release_time_max,
         )
         if (running := self._invalidator.invalidate_dependency(invalidation)) is invalidation:
             resources.tasks.start(request_deletions())
