@@ -42,7 +42,9 @@ class TableScript(Script):
         self.second_fetch["result"] = summarize_batches(1)
         self.add_change("drop", 130, [])
         self.add_change("replace", 140, [2])
-        self.add_record("b", "deletion", 60, details={"object_ids": ["result", "step"]})
+        self.add_record(
+            "b", "deletion", 60, details={"escrow": "e", "object_ids": ["result", "step"]}
+        )
         self.add_event("saved_step", 12, object_id="step", piece_ids=[PIECE_ID])
         self.add_call("list_holdings", 200, bank="b", contract_ids=[], object_ids=["stored"])
         self.paths = {"stored": ["e/0/file"], create_marker("b", 2, SEED): ["b/0/file"]}
@@ -90,6 +92,10 @@ VIOLATIONS = {
     "erasure": {
         "result": lambda s: s.add_file("result"),
         "piece_of_a_step": lambda s: s.add_file(PIECE_ID),
+        "piece_of_an_earlier_attempt": lambda s: (
+            s.add_file(PIECE_ID),
+            s.add_event("saved_step", 13, object_id="step", piece_ids=["later_piece"]),
+        ),
         "purged_rows": lambda s: s.add_file(create_marker("b", 0, SEED)),
     },
 }
@@ -111,6 +117,13 @@ def test_violation_is_invalid(promise, change):
     script = TableScript()
     change(script)
     assert script.get_states()[promise] == "invalid"
+
+
+def test_receipt_does_not_cover_the_same_step_at_another_escrow():
+    script = TableScript()
+    script.add_event("saved_step", 13, object_id="step", piece_ids=["later_piece"])
+    script.paths["later_piece"] = ["a/0/file"]
+    assert script.get_states()["erasure"] == "valid"
 
 
 @pytest.mark.parametrize("name", ["stored", create_marker("b", 2, SEED)])

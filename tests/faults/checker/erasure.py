@@ -1,5 +1,7 @@
 """No node's directory holds what a deletion receipt or a purge reported as deleted."""
 
+from collections import defaultdict
+
 from tests.faults.checker.dataset import create_marker
 from tests.faults.checker.verdict import Verdict
 
@@ -25,19 +27,26 @@ def list_remnants(history, paths):
     """`paths` has the files by each id in their names, and by each marker in their contents."""
     return [
         f"{path} has {name}, which {cause} reported as deleted"
-        for cause, names in [
+        for cause, items in [
             ("a receipt", _list_deleted_ids(history)),
-            ("a purge", _list_purged_markers(history)),
+            ("a purge", {(marker, "") for marker in _list_purged_markers(history)}),
         ]
-        for name in sorted(names)
+        for name, path_prefix in sorted(items)
         for path in paths.get(name, ())
+        if path.startswith(path_prefix)
     ]
 
 
 def _list_deleted_ids(history):
-    piece_ids = {e["object_id"]: e["piece_ids"] for e in history.list_node_events("saved_step")}
+    """Return each id with the prefix of the paths that must lack it.
+
+    A run that moves to another escrow saves its step there under the same id, with other pieces.
+    """
+    piece_ids = defaultdict(list)
+    for event in history.list_node_events("saved_step"):
+        piece_ids[event["object_id"]] += event["piece_ids"]
     return {
-        file_id
+        (file_id, f"{record['details']['escrow']}/" if object_id in piece_ids else "")
         for record in history.list_audit_records("deletion")
         for object_id in record["details"]["object_ids"]
         for file_id in piece_ids.get(object_id, [object_id])

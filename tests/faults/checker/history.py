@@ -14,6 +14,8 @@ from operator import itemgetter
 
 from tests.faults.checker.dataset import find_rule, list_tables
 
+_EVALUATION_VERSION_OF_0_6_0 = 2
+
 
 @dataclass(eq=False)
 class Analysis:
@@ -32,7 +34,7 @@ class Analysis:
     deliveries: list = field(default_factory=list)
     permits: list = field(default_factory=list)
     approved_at: dict = field(default_factory=dict)  # Bank -> time, from its audit trail
-    named_escrows: set = field(default_factory=set)  # (bank, escrow) of any of its approvals
+    escrow_named_at: dict = field(default_factory=dict)  # (bank, escrow) -> time
 
     @property
     def contract_id(self):
@@ -82,9 +84,17 @@ class Analysis:
         times += [fetch["end"] for fetch in self.fetches if has_received_bytes(fetch)]
         return min(times, default=math.inf)
 
-    def add_approval(self, bank, time, escrows):
+    def add_approval(self, record, escrows):
+        """An approval names its escrows for all time, unless it is a renewal by release 0.6.0.
+
+        That release adds a reinstated escrow, which a check of its nodes cannot forbid.
+        """
+        bank, time = record["bank"], record["start"]
+        is_by_0_6_0 = record["details"].get("evaluation_version") == _EVALUATION_VERSION_OF_0_6_0
+        named_at = time if is_by_0_6_0 and bank in self.approved_at else -math.inf
         self.approved_at.setdefault(bank, time)
-        self.named_escrows.update((bank, escrow) for escrow in escrows)
+        for key in ((bank, escrow) for escrow in escrows):
+            self.escrow_named_at[key] = min(named_at, self.escrow_named_at.get(key, math.inf))
 
     def list_complete_fetches(self, is_rerun=False):
         fetches = (fetch for fetch in self.fetches if fetch["outcome"] == "ok")
@@ -270,10 +280,11 @@ class History:
         """Return whether every approval left out the revoked member, which had no other role."""
         bank, member, skew = revocation.bank, revocation.name, self.clock_skew_seconds
         is_party = member in (*analysis.approvers, analysis.recipient, *analysis.partition_banks)
+        named_at = analysis.escrow_named_at.get((bank, member), math.inf)
         return (
             (revocation.kind == "escrow" or (revocation.kind == "counterparty" and not is_party))
             and bank in analysis.approved_at
-            and (bank, member) not in analysis.named_escrows
+            and named_at + skew >= revocation.reinstatement_requested_at
             and (
                 analysis.approved_at[bank] + skew > revocation.requested_at
                 or self._was_omitted_earlier(analysis, revocation)
@@ -346,12 +357,12 @@ class History:
             children[analysis.terms.get("parent_id")].append(analysis)
         for record in self.list_audit_records("approval"):  # A parent's precede its children's.
             for child in children[record["contract_id"]]:
-                child.add_approval(record["bank"], record["start"], record["details"]["escrows"])
+                child.add_approval(record, record["details"]["escrows"])
         for record in self.list_audit_records("approval", *list_names):
             analysis = self.by_contract.get(record["contract_id"])
             if analysis is not None and record["kind"] == "approval":
                 escrows = record["details"].get("escrows", analysis.terms["escrows"])
-                analysis.add_approval(record["bank"], record["start"], escrows)
+                analysis.add_approval(record, escrows)
             elif analysis is not None:
                 getattr(analysis, list_names[record["kind"]]).append(record)
 
