@@ -1,8 +1,7 @@
 """Converts and describes attachments. This module runs in engine workers."""
 
-import logging
 import os
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import closing
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -26,9 +25,15 @@ from consentry.wire.attachments import (
 from consentry.wire.storage import PartDescription
 from consentry.workers import database
 
+_WARNING_COUNT_MAX = 20
 
-def convert_frame(path: str, temporary_directory: str) -> tuple[PartDescription, str]:
-    """Replace the Parquet or CSV file at `path` by a frame's file, and return that's checksum."""
+
+def convert_frame(path: str, temporary_directory: str) -> tuple[PartDescription, str, list[str]]:
+    """Replace the Parquet or CSV file at `path` by a frame's file.
+
+    Returns its description, its checksum, and the warnings about skipped lines.
+    """
+    warnings: list[str] = []
     with open(path, "rb") as file:
         is_parquet = file.read(4) == b"PAR1"
     with TemporaryDirectory(dir=temporary_directory) as directory, database.open_cursor() as cursor:
@@ -37,7 +42,8 @@ def convert_frame(path: str, temporary_directory: str) -> tuple[PartDescription,
                 if pyarrow.parquet.read_metadata(path).num_rows > FRAME_ROW_COUNT_MAX:
                     raise InvalidRequestError(FRAME_LIMIT_MESSAGE)
                 describe_part(path)  # Validates it
-            paths = map(quote_literal, [path] if is_parquet else _convert_csv_file(path, directory))
+            files = [path] if is_parquet else _convert_csv_file(path, directory, warnings.append)
+            paths = map(quote_literal, files)
             sql = f"FROM read_parquet([{', '.join(paths)}], hive_partitioning = false)"
             columns = _describe_query(cursor, sql)
             database.set_lossless_export(True)
@@ -47,7 +53,9 @@ def convert_frame(path: str, temporary_directory: str) -> tuple[PartDescription,
             cause = str(error).splitlines()[0].replace(path, "frame")
             raise InvalidRequestError(f"cannot read the frame: {cause}") from None
     Path(path).write_bytes(data)
-    return PartDescription(columns, row_count), blake3(data).hexdigest()
+    if (omitted_count := len(warnings) - _WARNING_COUNT_MAX) > 1:
+        warnings[_WARNING_COUNT_MAX:] = [f"skipped {omitted_count} more lines"]
+    return PartDescription(columns, row_count), blake3(data).hexdigest(), warnings
 
 
 def describe_result(schema_message: bytes) -> tuple[Column, ...]:
@@ -71,15 +79,25 @@ def _describe_query(cursor: database.Cursor, sql: str) -> tuple[Column, ...]:
     return tuple(Column(*row[:2]) for row in cursor.execute(f"DESCRIBE {sql}").fetchall())
 
 
-def _convert_csv_file(path: str, directory: str) -> list[str]:
+def _convert_csv_file(
+    path: str, directory: str, report_warning: Callable[[str], None]
+) -> list[str]:
     """Write the file's rows as Parquet files, exactly as the client does for its own frames."""
     from consentry.client.loading.options import ColumnMapping, CsvOptions
     from consentry.client.loading.parts import iter_parts
 
-    logging.getLogger("consentry.client").setLevel(logging.ERROR)  # Its warnings quote the file.
     mapping, paths = ColumnMapping({}, (), {}), list[str]()
     options = CsvOptions()
-    parts = iter_parts(Path(path), mapping, options, None, lambda _: None, directory, is_frame=True)
+    parts = iter_parts(
+        Path(path),
+        mapping,
+        options,
+        None,
+        lambda _: None,
+        directory,
+        is_frame=True,
+        report_warning=report_warning,
+    )
     with closing(parts):
         for part in parts:
             paths.append(f"{directory}/{len(paths)}.parquet")

@@ -38,6 +38,22 @@ def test_editor_attaches_a_file_and_a_run(alliance, open_console, tmp_path):
     expect(page.locator(".result td")).to_have_text(["bank_01", "BIGINT", "007", "7"])
 
 
+def test_editor_names_the_skipped_lines_of_a_file(open_console, tmp_path):
+    (path := tmp_path / "suspects.csv").write_text(
+        "<b>May</b>\n\nname,n\nAl,1\nBo,2\n\nEnd of the list\n"
+    )
+    page = open_console("bank_01", "analyst", "#/analysis")
+    click(page, "Attach…")
+    page.get_by_role("dialog").get_by_label("Name").fill("suspects")
+    page.get_by_label("CSV or Parquet file").set_input_files(path)
+    click(page, "Attach")
+    expect(page.get_by_role("dialog", name="Skipped lines").locator("p")).to_have_text(
+        ["skipped the title on line 1: '<b>May</b>'", "skipped the footer line 'End of the list'"]
+    )
+    click(page, "Close")
+    expect(page.get_by_label("Parameters and terms")).to_have_value(re.compile("frame_id"))
+
+
 def test_review_names_the_own_data_behind_an_attached_run(alliance, open_console):
     alliance.connect("bank_02", "admin").load_table("balances", pyarrow.table({"amount": [5]}))
     sql = "SELECT amount FROM bank_02.balances"

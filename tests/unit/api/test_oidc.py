@@ -1,5 +1,6 @@
 import asyncio
 import socket
+import uuid
 from urllib.parse import parse_qsl, urlencode, urlsplit
 
 import pytest
@@ -159,3 +160,10 @@ def test_valid_token_without_the_analyst_role_reports_its_user(member, provider,
     assert member.nodes[0].former_analysts == []
     get_user(member, provider.create_token(realm={"groups": groups}))
     assert member.nodes[0].former_analysts == ["officer_2@bank.example"]
+
+
+@pytest.mark.parametrize(("group_count", "expected_status"), [(200, 200), (1000, 200), (2000, 400)])
+def test_token_may_list_many_groups(member, provider, group_count, expected_status):
+    groups = ["compliance", *(str(uuid.UUID(int=number)) for number in range(group_count - 1))]
+    token = provider.create_token(realm={"groups": groups})
+    assert get_user(member, token).status == expected_status

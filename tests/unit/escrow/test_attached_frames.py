@@ -16,7 +16,7 @@ def test_other_rows_are_refused(tmp_path):
     frames, paths = [], [tmp_path / "first", tmp_path / "second"]
     for path in paths:
         path.write_text("id\n1\n2\n")
-        description, checksum = convert_frame(str(path), str(tmp_path))
+        description, checksum, _ = convert_frame(str(path), str(tmp_path))
         frames.append(AttachedFrame("a", "id", description.row_count, checksum))
     with io.FileIO(paths[0]) as file:
         data = divide_file(file, paths[0].stat().st_size)

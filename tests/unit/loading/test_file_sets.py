@@ -232,8 +232,33 @@ def test_s3_key_with_an_empty_component_is_refused(s3_endpoint):
         convert("s3://keys/slashes")
 
 
-@pytest.mark.xfail(strict=True, reason="JSON numbers are classified like a spreadsheet's cells")
-@pytest.mark.parametrize("number", ["1e3", "12E+2", "1.5e20"])
+@pytest.mark.parametrize(
+    "number", ["1e3", "12E+2", "1.5e20", "-0.25E-02", "0e0", "1E+15", "123.456e3"]
+)
 def test_json_number_may_have_any_exponent(tmp_path, number):
     write_files(tmp_path, {"a.jsonl": f'{{"x": {number}}}\n'})
     assert float(convert(tmp_path)["x"][1][0]) == float(number)
+
+
+@pytest.mark.parametrize(
+    ("number", "sql_type", "expected"),
+    [
+        ("1e3", "BIGINT", "1000"),
+        ("1.25E+15", "BIGINT", "1250000000000000"),
+        ("125e-2", "DECIMAL(18,2)", "1.25"),
+        ("1e3", "VARCHAR", "1e3"),
+        ("125e-2", "BIGINT", None),
+        ("1e-50", "DECIMAL(18,2)", None),
+        ("1e30", "BIGINT", None),
+        ("1e999", None, None),
+        ("12345678901234567891e0", None, None),
+    ],
+)
+def test_json_number_with_an_exponent_is_exact_or_refused(tmp_path, number, sql_type, expected):
+    write_files(tmp_path, {"a.jsonl": f'{{"x": {number}}}\n{{"x": 7}}\n'})
+    schema = {"x": sql_type} if sql_type else {}
+    if expected is None:
+        with pytest.raises(InvalidRequestError, match="line 1, column 'x'"):
+            convert(tmp_path, schema=schema)
+    else:
+        assert convert(tmp_path, schema=schema)["x"][1][0] == expected

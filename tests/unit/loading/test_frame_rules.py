@@ -70,7 +70,6 @@ def test_spaces_around_a_cell_are_no_part_of_its_text(read_csv, header):
     assert read_csv(f"{header}\n 47\n48 \n")["account"][1] == ["47", "48"]
 
 
-@pytest.mark.xfail(strict=True, reason="An upload has no warning for a skipped line")
 @pytest.mark.parametrize("template", ["Suspects of May\n\n{}", "{}\nEnd of the list\n"])
 def test_upload_skips_no_line_silently(tmp_path, template):
     (path := tmp_path / "a.csv").write_text(template.format("name,amount\nAlice,100\nBob,200\n"))

@@ -191,7 +191,7 @@ def read_frame(directory, get_upload):
     """Return the columns and rows that a node stores for an upload, or None if it is refused."""
     try:
         (path := directory / "upload").write_bytes(get_upload())
-        description, _ = convert_frame(str(path), str(directory))
+        description, *_ = convert_frame(str(path), str(directory))
     except InvalidRequestError:
         return None
     return description.columns, pa.ipc.open_stream(path.read_bytes()[FRAME_SALT_BYTES:]).read_all()

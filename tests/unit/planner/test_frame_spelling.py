@@ -142,7 +142,7 @@ def test_amounts_remain_numbers(tmp_path, value, sql, expected):
         "string_agg(p.account || ': ' || s.account, ', ' ORDER BY p.account)",
         "lag('EUR ' || s.account) OVER (PARTITION BY p.account)",
         "lag('EUR ' || s.account) OVER (ORDER BY p.account)",
-        "coalesce(first(s.account::VARCHAR ORDER BY p.account), max(s.account::VARCHAR))",
+        "'EUR ' || coalesce(first(s.account::VARCHAR ORDER BY p.account), max(s.account::VARCHAR))",
     ],
 )
 def test_sort_and_partition_keys_are_no_operands(tmp_path, expression):
@@ -152,15 +152,41 @@ def test_sort_and_partition_keys_are_no_operands(tmp_path, expression):
         check_draft(f"{P} INTERSECT SELECT {expression} FROM {TABLES}", frame)
 
 
-@pytest.mark.xfail(strict=True, reason="An attached decimal prints with its type's scale")
+@pytest.mark.parametrize("value", ["47.5", "1.5e-7"])
 @pytest.mark.parametrize(
-    ("sql", "expected"),
-    [(TEXT_SQL, "47.5"), ("SELECT count(*) FROM attached.s WHERE account::VARCHAR = '47.5'", 1)],
+    "sql",
+    [
+        TEXT_SQL,
+        "SELECT string_agg(account, ',') FROM attached.s",
+        "SELECT {'a': upper(max(account)::VARCHAR)} FROM attached.s",
+        *(
+            f"SELECT count(*) FROM attached.s WHERE {condition}"
+            for condition in (
+                "account::VARCHAR = '47.5'",
+                "account::VARCHAR IN ('47.5', '48')",
+                "account::VARCHAR IN (VALUES ('47.5'))",
+                "'NO' || account LIKE '%.5'",
+                "concat('NO', account) = 'NO47.5'",
+            )
+        ),
+    ],
 )
-def test_decimal_prints_as_spelled_or_is_refused(tmp_path, sql, expected):
-    frame = encode_csv(tmp_path, "account", ["47.5"])
-    try:
-        check_draft(sql, frame)
-    except InvalidContractError:
-        return
+def test_decimal_prints_as_spelled_or_is_refused(tmp_path, sql, value):
+    with pytest.raises(InvalidContractError, match="write its header as account::VARCHAR"):
+        check_draft(sql, encode_csv(tmp_path, "account", [value]))
+    check_draft(sql, encode_csv(tmp_path, "account::VARCHAR", [value]))
+
+
+@pytest.mark.parametrize(
+    ("expression", "expected"),
+    [
+        ("sum(account)::VARCHAR", "47.50"),
+        ("format('{:.1f}', account) = '47.5'", True),
+        ("account::VARCHAR IS NULL", False),
+        ("CASE WHEN account > 47 THEN 'high' END", "high"),
+    ],
+)
+def test_computed_or_formatted_decimal_may_be_text(tmp_path, expression, expected):
+    frame, sql = encode_csv(tmp_path, "account", ["47.5"]), f"SELECT {expression} FROM attached.s"
+    check_draft(sql, frame)
     assert fetch_rows(sql, frame) == [(expected,)]

@@ -1,11 +1,11 @@
 """Removes the notices below the rows of a CSV file, and refuses a total row."""
 
-import logging
 import re
 from collections.abc import Callable, Sequence
 from itertools import pairwise
 
 from consentry.client.loading.csv_records import NUMBER_PATTERN, parse_records
+from consentry.client.loading.source import WarningCallback
 from consentry.client.loading.temporary_copy import TemporaryCopy
 from consentry.model.errors import InvalidRequestError
 
@@ -20,8 +20,6 @@ TOTAL_LABEL_PATTERN = re.compile(rf"{TOTAL_WORDS}( amount)?( ?\(.*\))? ?:?", re.
 _ROW_COUNT_PATTERN = re.compile(r"\(\d+ rows?( affected)?\)|\d+ rows? selected\.")  # SQL clients
 _SENTENCE_PATTERN = re.compile(r'([^\s,"]+,? ){4,}[^\s,"]+\s*')
 
-_logger = logging.getLogger(__name__)
-
 
 def remove_footer(
     copy: TemporaryCopy,
@@ -29,6 +27,7 @@ def remove_footer(
     line_count: int | None,
     sample_rows: Sequence[list[str]],
     describe_offset: Callable[[int], str],
+    report_warning: WarningCallback,
     *,
     has_one_column: bool,
     is_frame: bool,
@@ -36,7 +35,7 @@ def remove_footer(
     """Truncate the normalized rows in `copy`. Return the last row's cells if it may be a total.
 
     `line_count` is `skip_footer_lines`, and `sample_rows` are the first rows of the file.
-    An upload shows no warning, so with `is_frame` no line is skipped that has a row's fields.
+    A frame has no such option, so with `is_frame` no line is skipped that has a row's fields.
     """
     with copy.path.open("rb") as file:
         start = file.seek(max(0, copy.path.stat().st_size - _TAIL_BYTES))
@@ -78,7 +77,7 @@ def remove_footer(
     if has_one_column and line_count is None:
         # Any line fits one column, and an empty line may be a NULL.
         while indexes and _ROW_COUNT_PATTERN.fullmatch(text := "".join(get_cells(indexes[-1]))):
-            _logger.warning("skipped the footer line %.80r", text)
+            report_warning(f"skipped the footer line {text!r:.80}")
             indexes.pop()
         gaps = [i for i in range(1, len(indexes)) if indexes[i - 1] + 1 < indexes[i]]
         if gaps and gaps[-1] >= notice_index:
@@ -106,7 +105,7 @@ def remove_footer(
                         f"{describe_offset(get_offset(skipped_index))}: {text[:80]!r} may be a row "
                         "or a footer. Delete the line, or move it among the rows"
                     )
-                _logger.warning("skipped the footer line %.80r", text)
+                report_warning(f"skipped the footer line {text!r:.80}")
             del indexes[position:]
             break
         if not cells[1:]:

@@ -3,14 +3,13 @@
 DuckDB's own dialect detection is not used: it skips leading rows whose field count differs.
 """
 
-import logging
 import re
 from collections import Counter
 from collections.abc import Callable, Collection, Sequence
 
 from consentry.client.loading.csv_records import NUMBER_PATTERN, Record, parse_records
 from consentry.client.loading.options import CsvOptions
-from consentry.client.loading.source import normalize_header
+from consentry.client.loading.source import WarningCallback, normalize_header
 from consentry.model.errors import InvalidRequestError
 
 ONE_COLUMN_HINT = "For a file of one column, set delimiter to a character that it does not contain"
@@ -34,8 +33,6 @@ _FORMAT_PATTERNS = {
     "PDF": re.compile("%PDF-"),
     "a ZIP archive or a spreadsheet": re.compile("PK\x03\x04"),
 }
-
-_logger = logging.getLogger(__name__)
 
 
 def check_file_format(head: list[str]) -> None:
@@ -76,7 +73,11 @@ def detect_delimiter(head: list[str], options: CsvOptions) -> str:
 
 
 def find_header(
-    head: list[str], delimiter: str, options: CsvOptions, known_names: Collection[str]
+    head: list[str],
+    delimiter: str,
+    options: CsvOptions,
+    known_names: Collection[str],
+    report_warning: WarningCallback,
 ) -> Record:
     """`head` starts after `skip_lines`. `known_names` are names that the user or the table gave."""
     all_records = parse_records(head, delimiter, options.skip_lines or 0)
@@ -103,9 +104,8 @@ def find_header(
         if titles:
             _check_title(titles[-1], header, columns, head[header.first_line_number - 1])
     for title in titles:
-        _logger.warning(
-            "skipped the title on line %d: %.80r", title.first_line_number, "".join(title.cells)
-        )
+        text = "".join(title.cells)
+        report_warning(f"skipped the title on line {title.first_line_number}: {text!r:.80}")
     return header
 
 

@@ -90,7 +90,7 @@ def open_csv(
             records = parse_records(head, delimiter)
             known_names = find_declared_names(cell for item in records for cell in item.cells)
         if not header.cells:
-            header = find_header(head, delimiter, options, known_names)
+            header = find_header(head, delimiter, options, known_names, workspace.report_warning)
         if len(header.cells) > COLUMN_COUNT_MAX:
             raise InvalidRequestError(f"the header has more than {COLUMN_COUNT_MAX} columns")
         del head[: header.last_line_number - skipped_count]
@@ -103,7 +103,7 @@ def open_csv(
             rows_file.write(text.encode(errors="surrogateescape"))
             workspace.report_progress(LoadProgress("reading", rows_file.tell()))
 
-    rows = _RowFile(rows_file, delimiter, header, options, workspace.is_frame)
+    rows = _RowFile(rows_file, delimiter, header, options, workspace)
     names, header_cells = rows.create_view(
         workspace.connection, [r.cells for r in parse_records(head, delimiter)]
     )
@@ -134,7 +134,7 @@ class _RowFile:
         delimiter: str,
         header: Record,
         options: CsvOptions,
-        is_frame: bool,
+        workspace: Workspace,
     ) -> None:
         self._copy = copy
         self._path = copy.path
@@ -142,7 +142,8 @@ class _RowFile:
         self._header_cells = header.cells
         self._line_offset = header.last_line_number
         self._options = options
-        self._is_frame = is_frame
+        self._is_frame = workspace.is_frame
+        self._report_warning = workspace.report_warning
         # There, `""` is how writers tell a row of one NULL from an empty line.
         self._has_one_column = len(header.cells) == 1
 
@@ -162,6 +163,7 @@ class _RowFile:
             options.skip_footer_lines,
             sample_rows,
             self._describe_offset,
+            self._report_warning,
             has_one_column=len(names) == 1,
             is_frame=self._is_frame,
         )

@@ -21,6 +21,7 @@ from consentry.columnar.expressions import (
     describe_error,
     format_expression,
     list_parsed_names,
+    parse_column_type,
     parse_expression,
 )
 from consentry.ir.plan import Column
@@ -58,6 +59,13 @@ def derive_columns(
         name: parse_expression(connection, f"derive {name!r}", sql)
         for name, sql in expressions.items()
     }
+    if not connection.execute(f"SELECT 1 FROM {source.view} LIMIT 1").fetchall():
+        # Without values, the inputs have no types to bind to. The table has the result's type.
+        for column in table_columns:
+            name = column.name.lower()
+            if name in expressions and all(_is_among(n, names) for n in read_names_by_column[name]):
+                expressions[name] = f"CAST(NULL AS {parse_column_type(connection, column)})"
+                read_names_by_column[name] = set()
     read_names = set().union(*read_names_by_column.values())
     input_names = [name for name in names if name.lower() in read_names]
     input_schema = {
@@ -137,6 +145,7 @@ def derive_columns(
         header_cells=header_cells,
         text_indexes=source.text_indexes & kept_indexes,
         decimal_indexes=source.decimal_indexes & kept_indexes,
+        json_number_indexes=source.json_number_indexes & kept_indexes,
         decimal_lengths={
             i: item for i, item in source.decimal_lengths.items() if i in kept_indexes
         },

@@ -40,8 +40,18 @@ from consentry.client.loading.options import (
     ProgressCallback,
 )
 from consentry.client.loading.projection import Projection
-from consentry.client.loading.source import Source, Workspace, check_unchanged, normalize_header
+from consentry.client.loading.source import (
+    SOURCE_VIEW,
+    EmptySourceError,
+    Source,
+    WarningCallback,
+    Workspace,
+    check_unchanged,
+    log_warning,
+    normalize_header,
+)
 from consentry.client.loading.target_types import resolve_type_ids
+from consentry.columnar.expressions import parse_column_type
 from consentry.columnar.part_options import choose_part_options
 from consentry.contracts.table_rules import PART_BYTES_TARGET, PART_ROWS_TARGET
 from consentry.model.errors import InvalidRequestError
@@ -74,6 +84,7 @@ def iter_parts(
     temporary_directory: str | None = None,
     *,
     is_frame: bool = False,
+    report_warning: WarningCallback = log_warning,
 ) -> Generator[EncodedPart]:
     """Yield at least one part. `table` is the existing table if the load appends to one."""
     if isinstance(data, str | os.PathLike):
@@ -83,7 +94,14 @@ def iter_parts(
     with check_unchanged(data) if isinstance(data, Path) and is_parquet(data) else nullcontext():
         try:
             yield from _encode_parts(
-                data, mapping, csv_options, table, report_progress, temporary_directory, is_frame
+                data,
+                mapping,
+                csv_options,
+                table,
+                report_progress,
+                temporary_directory,
+                is_frame,
+                report_warning,
             )
         except InvalidRequestError as error:
             is_csv_frame = is_frame and isinstance(data, Path) and not is_parquet(data)
@@ -102,6 +120,7 @@ def _encode_parts(
     report_progress: ProgressCallback,
     temporary_directory: str | None,
     is_frame: bool,
+    report_warning: WarningCallback,
 ) -> Iterator[EncodedPart]:
     try:
         with (
@@ -110,8 +129,20 @@ def _encode_parts(
             ) as directory,
             _connect(directory) as connection,
         ):
-            workspace = Workspace(connection, Path(directory), report_progress, is_frame=is_frame)
-            source = _open_source(workspace, data, csv_options, _list_known_names(mapping, table))
+            workspace = Workspace(
+                connection,
+                Path(directory),
+                report_progress,
+                is_frame=is_frame,
+                report_warning=report_warning,
+            )
+            known_names = _list_known_names(mapping, table)
+            try:
+                source = _open_source(workspace, data, csv_options, known_names)
+            except EmptySourceError:
+                if table is None:
+                    raise
+                source, mapping = _create_empty_source(connection, table), ColumnMapping({}, (), {})
             if is_frame:
                 source, schema = declare_column_types(source)
                 mapping = replace(mapping, schema=schema)
@@ -161,6 +192,15 @@ def _list_known_names(mapping: ColumnMapping, table: TableInfo | None) -> set[st
     table_names = [column.name for column in table.columns] if table else []
     names = [*mapping.rename, *mapping.columns, *mapping.schema, *table_names]
     return set(map(normalize_header, names)) - {""}
+
+
+def _create_empty_source(connection: duckdb.DuckDBPyConnection, table: TableInfo) -> Source:
+    columns = ", ".join(
+        f"CAST(NULL AS {parse_column_type(connection, column)}) AS c{index}"
+        for index, column in enumerate(table.columns)
+    )
+    connection.execute(f"CREATE VIEW {SOURCE_VIEW} AS SELECT {columns} LIMIT 0")
+    return Source([column.name for column in table.columns])
 
 
 def _open_source(

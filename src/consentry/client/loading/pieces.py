@@ -11,7 +11,7 @@ from typing import Literal
 import pyarrow
 
 from consentry.client.loading.arrow_source import open_table
-from consentry.client.loading.source import Source, Workspace, describe_row
+from consentry.client.loading.source import EmptySourceError, Source, Workspace, describe_row
 from consentry.model.errors import InvalidRequestError
 
 # What the text of a column stands for. Types are inferred as in a CSV file from the first three.
@@ -94,7 +94,7 @@ def _normalize_types(table: pyarrow.Table) -> pyarrow.Table:
 def open_pieces(workspace: Workspace, pieces: Sequence[Piece]) -> Source:
     """A column that a piece lacks is NULL in its rows."""
     if not pieces:
-        raise InvalidRequestError("the source has neither rows nor column names")
+        raise EmptySourceError("the source has neither rows nor column names")
     if any(piece.table.schema != pieces[0].table.schema for piece in pieces):
         pieces = [replace(piece, table=_normalize_types(piece.table)) for piece in pieces]
     _check_columns(pieces)
@@ -135,6 +135,7 @@ def open_pieces(workspace: Workspace, pieces: Sequence[Piece]) -> Source:
         source,
         text_indexes=source.text_indexes | select_indexes("cell", "number", "time"),
         decimal_indexes=source.decimal_indexes | select_indexes("number"),
+        json_number_indexes=select_indexes("number"),
         describe_position=describe_position,
         problems={**source.problems, **problems},
     )

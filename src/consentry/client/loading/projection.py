@@ -323,6 +323,8 @@ class Projection:
         for (output, column), profile in zip(text_columns, profiles, strict=True):
             if type_lengths := self._source.decimal_lengths.get(output.index):
                 profile.number_lengths["."] = type_lengths
+            if output.index in self._source.json_number_indexes:
+                profile = profile.reclassify_exponents()
             if output.is_declared:
                 column, profile = column.remove_first_currency(
                     self._connection, self._source, profile

@@ -1,5 +1,6 @@
 """The common form of all sources: a DuckDB view that can be scanned more than once."""
 
+import logging
 import re
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
@@ -14,6 +15,13 @@ from consentry.model.errors import InvalidRequestError
 
 SOURCE_VIEW = "source"
 
+WarningCallback = Callable[[str], None]
+log_warning: WarningCallback = logging.getLogger(__name__).warning
+
+
+class EmptySourceError(InvalidRequestError):
+    """The source has neither rows nor columns."""
+
 
 @dataclass(frozen=True)
 class Workspace:
@@ -24,6 +32,7 @@ class Workspace:
     report_progress: ProgressCallback
     copies: list[TemporaryCopy] = field(default_factory=list)  # Verified after the last part
     is_frame: bool = False  # See `frame_rules`
+    report_warning: WarningCallback = log_warning
 
     def create_copy(self, name: str) -> TemporaryCopy:
         self.copies.append(
@@ -53,6 +62,7 @@ class Source:
     header_cells: Sequence[str] = ()  # The names as a CSV file spells them
     # For some of `decimal_indexes`, the digits that their type has before and after the point
     decimal_lengths: Mapping[int, tuple[int, int]] = field(default_factory=dict)
+    json_number_indexes: frozenset[int] = frozenset()  # Those that are numbers in any JSON syntax
     valueless_indexes: frozenset[int] = frozenset()  # Their type is only a default of the source.
     is_stream: bool = False  # A data frame or an Arrow stream
     named_level_indexes: frozenset[int] = frozenset()  # The named levels of a pandas index

@@ -1,5 +1,6 @@
 """Chooses the type of a text column from all of its values, and converts it without loss."""
 
+from collections import Counter
 from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import dataclass, replace
 from typing import NoReturn
@@ -109,6 +110,14 @@ class TextProfile:
     has_negative_integer: bool
     # For each decimal separator, the most characters before it and after it in any number.
     number_lengths: dict[str, tuple[int, int]]
+    has_exact_exponents: bool = False  # No spreadsheet has rounded the numbers that have one.
+
+    def reclassify_exponents(self) -> "TextProfile":
+        """Return the profile of JSON numbers, in which each further form has an exponent."""
+        counts = Counter[Form]()
+        for form, count in self.form_counts.items():
+            counts[form if form in NUMBER_FORMS | CODE_FORMS else Form.EXPONENT] += count
+        return replace(self, form_counts=dict(counts), has_exact_exponents=True)
 
 
 class TextColumn:
@@ -283,7 +292,9 @@ class TextColumn:
                 if scale > _get_scale(target_type) or forms & unmeasured_forms:
                     # A spreadsheet writes a positive exponent for a number that it has rounded.
                     is_rounded = f"regexp_matches({number}, '[eE][+]?0*[1-9]')"
-                    number = f"CASE WHEN {is_exact} AND NOT {is_rounded} THEN {number} END"
+                    if not profile.has_exact_exponents:
+                        is_exact = f"{is_exact} AND NOT {is_rounded}"
+                    number = f"CASE WHEN {is_exact} THEN {number} END"
             else:
                 # The cast gives infinity or zero for a number beyond the type's range.
                 is_zero = f"{format_significant_digits(number)} = ''"

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator
 
 from blake3 import blake3
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from consentry.contracts.table_rules import PARQUET_MEDIA_TYPE
 from consentry.model.durations import parse_duration
@@ -22,6 +22,10 @@ router = Router()
 _VALIDITY_SECONDS_MAX = 366 * 86400
 
 
+class UploadedFrame(FrameInfo, frozen=True):
+    warnings: list[str]  # They quote the file, so they are neither stored nor logged.
+
+
 # All copies of a request decide one record, and nothing is released before a contract names it.
 @router.route(
     "POST",
@@ -35,12 +39,13 @@ async def upload_frame(
     valid_for: Name = "24h",
     idempotency_key: Name | None = None,
     keeps_rows: bool = True,
-) -> FrameInfo:
+) -> UploadedFrame:
     """Store a Parquet or CSV file of up to a million rows, for the user's own contracts.
 
     A contract names it under `attachments`. It is deleted an hour after `valid_for`. The same
     `idempotency_key` and content return the same frame. With `keeps_rows=false`, only its
-    columns and row count are stored, which suffice for an explanation.
+    columns and row count are stored, which suffice for an explanation. `warnings` names the titles
+    and footers of a CSV file that were skipped.
     """
     context, hasher = call.context, blake3()
     if not 0 < (validity_seconds := parse_duration(valid_for)) <= _VALIDITY_SECONDS_MAX:
@@ -58,10 +63,10 @@ async def upload_frame(
     try:
         await blobs.receive(blob_id, hash_chunks())
         has_upload = (await blobs.describe(blob_id)).checksum == hasher.hexdigest()
-        description, checksum = await context.engine.run_task(
+        description, checksum, warnings = await context.engine.run_task(
             "tables.frame_tasks:convert_frame",
             (str(blobs.get_path(blob_id)), str(context.engine.spill_directory)),
-            tuple[PartDescription, str],
+            tuple[PartDescription, str, list[str]],
         )
         if (blob := await blobs.describe(blob_id)).checksum != checksum or not has_upload:
             raise CorruptFileError(f"the disk of {context.environment.node} has changed the frame")
@@ -76,7 +81,9 @@ async def upload_frame(
     expires_at = valid_until + SUBMISSION_SECONDS
     info = FrameInfo(frame_id, description.columns, description.row_count, expires_at)
     frame, frames = StoredFrame(info, call.user.name, blob), FrameStore(context.services.resources)
-    if not keeps_rows:
-        return (await frames.store_description(frame)).info
-    # Not the id of a renewal, since a repeated submission must name the same frame.
-    return replace((await frames.store_frame(frame, valid_until)).info, frame_id=frame_id)
+    if keeps_rows:
+        # Not the id of a renewal, since a repeated submission must name the same frame.
+        info = replace((await frames.store_frame(frame, valid_until)).info, frame_id=frame_id)
+    else:
+        info = (await frames.store_description(frame)).info
+    return UploadedFrame(**asdict(info), warnings=warnings)

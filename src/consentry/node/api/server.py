@@ -51,6 +51,7 @@ HANDSHAKE_TIMEOUT_SECONDS = 10.0
 TLS_SHUTDOWN_TIMEOUT_SECONDS = 300.0
 STOP_TIMEOUT_SECONDS = 0.2
 LISTEN_BACKLOG = 4096
+HEADER_BYTES_MAX = 64 << 10  # A single sign-on token has about 50 bytes per group of its user.
 
 router = Router()
 
@@ -128,6 +129,7 @@ class ApiServer:
             keepalive_timeout=KEEPALIVE_SECONDS,
             access_log=None,  # type: ignore[arg-type]
             auto_decompress=False,
+            max_field_size=HEADER_BYTES_MAX,
         )
 
     async def stop(self) -> None:

@@ -2,7 +2,7 @@
 
 A list of digit-only accounts is inferred as numbers, so 47110815 would also match '0047110815'.
 A decimal or a float need not print as its CSV file spells it, so its text is only concatenated with
-a text column.
+other text, for display.
 """
 
 import re
@@ -42,6 +42,8 @@ _CONCATENATING_FUNCTIONS = frozenset(
 _PRINTING_FUNCTIONS = frozenset(
     ("concat", "list_aggr", "list_aggregate", "array_aggr", "array_aggregate", "aggregate")
 )
+# Their result is a new number, which has no spelling in the source.
+_COMPUTING_FUNCTIONS = frozenset(("+", "-", "*", "/", "//", "%", "sum", "avg", "round"))
 _PRINTING_BODY_PATTERN = re.compile(f'{_PRINTING_CAST}|"concat"|"to_json"')  # Of a lambda
 _TEXT_PATTERN = re.compile("VARCHAR|JSON")
 _TEXT_TYPE_PATTERN = re.compile(rb"\b(N?VARCHAR|TEXT|STRING|(BP|N)?CHAR|CHARACTER)\b", re.I)
@@ -51,14 +53,21 @@ _FRACTION_PATTERN = re.compile(r"\b(DECIMAL\(\d+, ?[1-9]|FLOAT\b|DOUBLE\b)")
 _NUMBER_PATTERN = re.compile(r"\b(U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DECIMAL|FLOAT|DOUBLE)\b")
 
 
+_OriginKind = Literal[
+    "text", "converted", "attached_number", "printed", "copied_number", "copied_text", "label"
+]
+_TEXT_KINDS = ("text", "printed", "copied_text", "label")
+
+
 class _Origin(NamedTuple):
     """A column from which a value derives.
 
     `converted` is text that the binder cast to a number, and `printed` is an attached number that
-    was cast to text from a type with a fraction.
+    was cast to text from a type with a fraction. Of those, `copied_number` is a value of the source
+    and no computed one, `copied_text` is its cast to text, and `label` has that text as a part.
     """
 
-    kind: Literal["text", "converted", "attached_number", "printed"]
+    kind: _OriginKind
     name: str
 
 
@@ -172,6 +181,21 @@ def _refuse_printed_number(query_name: str, text_name: str, number_name: str) ->
     )
 
 
+def _check_copied_text(query_name: str, origins: _Origins, *kinds: _OriginKind) -> None:
+    if names := sorted(item.name for item in origins if item.kind in kinds):
+        raise InvalidContractError(
+            f"{query_name}: the cast of the number {names[0]} to text does not restore the "
+            "source's spelling: '47.5' would become '47.50'. To keep the spelling, "
+            f"{_describe_header_remedy(names[0])}. To choose one, use format()"
+        )
+
+
+def _replace_kind(origins: _Origins, old_kind: _OriginKind, new_kind: _OriginKind) -> _Origins:
+    return frozenset(
+        item._replace(kind=new_kind) if item.kind == old_kind else item for item in origins
+    )
+
+
 def _unite_origins(items: Iterable[_Origins]) -> _Origins:
     return frozenset[_Origin]().union(*items)
 
@@ -189,6 +213,7 @@ class _Tracer:
             recursions = dict(self._recursions)
             for relation in relations:
                 self._origins[relation] = self._trace_relation(relation)
+        _check_copied_text(self._query_name, _unite_origins(self._origins[root]), "copied_text")
 
     def _trace_relation(self, relation: Relation) -> list[_Origins]:
         inputs = [self._origins[child] for child in relation.inputs]
@@ -251,13 +276,26 @@ class _Tracer:
             self._check_printed_operands(operands)
         if not expression.type:  # A clause, such as the arguments of an aggregate
             return origins
+        origins = self._trace_copies(expression, origins)
         has_text = _TEXT_PATTERN.search(expression.type)
         has_number = _NUMBER_PATTERN.search(expression.type)
         return frozenset(
-            item
-            for item in origins
-            if (has_text if item.kind in ("text", "printed") else has_number)
+            item for item in origins if (has_text if item.kind in _TEXT_KINDS else has_number)
         )
+
+    def _trace_copies(self, expression: Expression, origins: _Origins) -> _Origins:
+        """Refuse a test of a copied number's text, and return `origins` with their new kinds."""
+        name = expression.name
+        if expression.type == "BOOLEAN" and name not in ("IS NULL", "IS NOT NULL"):
+            _check_copied_text(self._query_name, origins, "copied_text", "label")
+        if name in _COMPUTING_FUNCTIONS:
+            return frozenset(item for item in origins if item.kind != "copied_number")
+        if "VARCHAR" not in expression.type:
+            return origins
+        if name in (_PRINTING_CAST, "concat") and not _NUMBER_PATTERN.search(expression.type):
+            origins = _replace_kind(origins, "copied_number", "copied_text")
+        is_label = name in ("||", "concat", "concat_ws", "format", "printf")
+        return _replace_kind(origins, "copied_text", "label") if is_label else origins
 
     def _trace_printing(self, expression: Expression, operands: Sequence[_Origins]) -> _Origins:
         """Return the attached numbers that `expression` converts to text, as `printed` origins."""
@@ -296,4 +334,6 @@ def _get_scan_origins(scan: Scan, index: int) -> _Origins:
     origins = [_Origin("text", name)] if _TEXT_PATTERN.search(scan.types[index]) else []
     if scan.table.owner == ATTACHED_SCHEMA and _NUMBER_PATTERN.search(scan.types[index]):
         origins.append(_Origin("attached_number", name))
+        if _has_inexact_text(scan.types[index]):
+            origins.append(_Origin("copied_number", name))
     return frozenset(origins)

@@ -4,9 +4,10 @@ import { tags } from "../core/dom.js";
 import { reloadRoute } from "../core/router.js";
 import { callApi } from "../core/session.js";
 import { loadDraft, storeDraft } from "./draft.js";
-import { createField, openFormDialog } from "./forms.js";
+import { createField, openFormDialog, openMessageDialog } from "./forms.js";
+import { createNotice } from "./notices.js";
 
-const { input } = tags;
+const { input, p } = tags;
 
 /** The terms stay text, because parsing them would change the numbers in them. */
 function addEntry(terms, entry) {
@@ -21,7 +22,12 @@ async function attachSource({ name, file, run_id }, signal) {
   let source = { run_id: run_id.trim() };
   if (file.name) {
     const query = { valid_for: loadDraft().terms.match(/^valid_for: *["']?(\w+)/m)?.[1] };
-    source = { frame_id: (await callApi("POST", "frames", { query, body: file, signal })).frame_id };
+    const frame = await callApi("POST", "frames", { query, body: file, signal });
+    source = { frame_id: frame.frame_id };
+    if (frame.warnings?.length) {
+      const lines = frame.warnings.map((warning) => p(warning));
+      openMessageDialog("Skipped lines", createNotice("warning", file.name, lines));
+    }
   }
   const draft = loadDraft();
   const terms = addEntry(draft.terms, `${name}: ${JSON.stringify(source)}`);
