@@ -165,7 +165,7 @@ def test_sort_and_partition_keys_are_no_operands(tmp_path, expression):
                 "account::VARCHAR = '47.5'",
                 "account::VARCHAR IN ('47.5', '48')",
                 "account::VARCHAR IN (VALUES ('47.5'))",
-                "'NO' || account LIKE '%.5'",
+                "'NO' || account = 'NO47.5'",
                 "concat('NO', account) = 'NO47.5'",
             )
         ),
@@ -190,3 +190,14 @@ def test_computed_or_formatted_decimal_may_be_text(tmp_path, expression, expecte
     frame, sql = encode_csv(tmp_path, "account", ["47.5"]), f"SELECT {expression} FROM attached.s"
     check_draft(sql, frame)
     assert fetch_rows(sql, frame) == [(expected,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LIKE '%.00' must stay accepted")
+def test_pattern_matches_a_decimal_as_spelled_or_is_refused(tmp_path):
+    frame = encode_csv(tmp_path, "account", ["47.5"])
+    sql = "SELECT count(*) FROM attached.s WHERE account::VARCHAR LIKE '%.5'"
+    try:
+        check_draft(sql, frame)
+    except InvalidContractError:
+        return
+    assert fetch_rows(sql, frame) == [(1,)]

@@ -44,6 +44,8 @@ _PRINTING_FUNCTIONS = frozenset(
 )
 # Their result is a new number, which has no spelling in the source.
 _COMPUTING_FUNCTIONS = frozenset(("+", "-", "*", "/", "//", "%", "sum", "avg", "round"))
+# A pattern, such as '%.00' for round amounts, can rely on the scale of the type.
+_ACCEPTED_TESTS = ("IS NULL", "IS NOT NULL", "~~", "!~~")
 _PRINTING_BODY_PATTERN = re.compile(f'{_PRINTING_CAST}|"concat"|"to_json"')  # Of a lambda
 _TEXT_PATTERN = re.compile("VARCHAR|JSON")
 _TEXT_TYPE_PATTERN = re.compile(rb"\b(N?VARCHAR|TEXT|STRING|(BP|N)?CHAR|CHARACTER)\b", re.I)
@@ -286,7 +288,7 @@ class _Tracer:
     def _trace_copies(self, expression: Expression, origins: _Origins) -> _Origins:
         """Refuse a test of a copied number's text, and return `origins` with their new kinds."""
         name = expression.name
-        if expression.type == "BOOLEAN" and name not in ("IS NULL", "IS NOT NULL"):
+        if expression.type == "BOOLEAN" and name not in _ACCEPTED_TESTS:
             _check_copied_text(self._query_name, origins, "copied_text", "label")
         if name in _COMPUTING_FUNCTIONS:
             return frozenset(item for item in origins if item.kind != "copied_number")

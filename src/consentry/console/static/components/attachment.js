@@ -20,19 +20,21 @@ function addEntry(terms, entry) {
 async function attachSource({ name, file, run_id }, signal) {
   if (Boolean(file.name) === Boolean(run_id)) throw new Error("Give either a file or a run id.");
   let source = { run_id: run_id.trim() };
+  let warnings = [];
   if (file.name) {
     const query = { valid_for: loadDraft().terms.match(/^valid_for: *["']?(\w+)/m)?.[1] };
     const frame = await callApi("POST", "frames", { query, body: file, signal });
     source = { frame_id: frame.frame_id };
-    if (frame.warnings?.length) {
-      const lines = frame.warnings.map((warning) => p(warning));
-      openMessageDialog("Skipped lines", createNotice("warning", file.name, lines));
-    }
+    warnings = frame.warnings ?? [];
   }
   const draft = loadDraft();
   const terms = addEntry(draft.terms, `${name}: ${JSON.stringify(source)}`);
   storeDraft({ ...draft, terms, isSubmitted: false });
   reloadRoute();
+  if (warnings.length > 0) {
+    const lines = warnings.map((warning) => p(warning));
+    openMessageDialog("Skipped lines", createNotice("warning", file.name, lines));
+  }
 }
 
 export function openAttachmentDialog() {
