@@ -1,12 +1,9 @@
 """Uploads a contract's frames, and names them in its draft."""
 
-import io
 from contextlib import closing
 from pathlib import Path
 from secrets import token_hex
 from tempfile import TemporaryDirectory
-
-import aiohttp
 
 from consentry.client.endpoint import Endpoint
 from consentry.client.loading.methods import UPLOAD_RATE_MIN_BYTES_PER_SECOND
@@ -19,7 +16,12 @@ from consentry.wire.attachments import FRAME_BYTES_MAX, FRAME_LIMIT_MESSAGE, Fra
 
 
 async def upload_frame(
-    session: Session, source: object, valid_for: str, key: str | None, keeps_rows: bool = True
+    session: Session,
+    source: object,
+    valid_for: str,
+    key: str | None,
+    keeps_rows: bool = True,
+    timeout_seconds: float | None = None,
 ) -> str:
     """Return the id of a frame with the rows of `source`, which is anything that a load accepts."""
     data = await run_in_thread(_encode_frame, source)
@@ -27,9 +29,13 @@ async def upload_frame(
 
     async def upload_at(endpoint: Endpoint) -> FrameInfo:
         async def post_file(**options: str) -> FrameInfo:
-            content = aiohttp.BytesIOPayload(io.BytesIO(data), content_type=PARQUET_MEDIA_TYPE)
             return await endpoint.request(
-                "POST", "/v1/frames", FrameInfo, query=query | options, content=content
+                "POST",
+                "/v1/frames",
+                FrameInfo,
+                query=query | options,
+                content=data,
+                media_type=PARQUET_MEDIA_TYPE,
             )
 
         if not keeps_rows:
@@ -40,9 +46,10 @@ async def upload_frame(
                     raise
         return await post_file()
 
+    if timeout_seconds is None:
+        timeout_seconds = session.timeout_seconds
     info = await session.run(
-        upload_at,
-        session.timeout_seconds + len(data) / UPLOAD_RATE_MIN_BYTES_PER_SECOND,
+        upload_at, timeout_seconds + len(data) / UPLOAD_RATE_MIN_BYTES_PER_SECOND
     )
     return info.frame_id
 

@@ -1,18 +1,21 @@
 """One node as the client sees it: requests, their errors, and silence detection."""
 
 import asyncio
+import io
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
+from functools import partial
 from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
 
+from consentry.client.balancer import Balancer
 from consentry.model.errors import ConsentryError, UnavailableError
 from consentry.model.text import convert_to_text
 from consentry.model.version import VERSION
 from consentry.runtime.overload import DecayingPeak, SilenceCounter
-from consentry.wire.api import ErrorResponse
+from consentry.wire.api import ErrorResponse, NodeHealth
 
 ResponseT = TypeVar("ResponseT")
 
@@ -53,6 +56,13 @@ class Endpoint:
         self._responded_at = float("-inf")
         self._silence_peak = DecayingPeak()
         self._probe: asyncio.Task[None] | None = None
+        self._balancer: Balancer | None = None
+
+    def assume_load_balancer(self, member: str) -> None:
+        """Hedge each request at this URL, which may lead to any node of `member`."""
+        query = {"probe_member": "true"}  # A node of 0.6.0 refuses it, and so gets no copy.
+        get_health = partial(self._send, "GET", "/v1/health", NodeHealth, query=query)
+        self._balancer = Balancer(member, get_health)
 
     async def request(
         self,
@@ -63,12 +73,36 @@ class Endpoint:
         query: Query | None = None,
         body: object = None,
         content: Any = None,
+        media_type: str | None = None,
         headers: Mapping[str, str] | None = None,
     ) -> ResponseT:
-        """Send `body` as JSON or `content` as is. `response_type=bytes` returns the raw body."""
-        response = await self.open_response(
-            method, path, query=query, body=body, content=content, headers=headers
-        )
+        """Send `body` as JSON or `content` as is. `response_type=bytes` returns the raw body.
+
+        With `media_type`, `content` is the bytes of a file.
+        """
+
+        async def send_copy() -> ResponseT:
+            payload = content
+            if media_type is not None:
+                payload = aiohttp.BytesIOPayload(io.BytesIO(content), content_type=media_type)
+            return await self._send(
+                method,
+                path,
+                response_type,
+                query=query,
+                body=body,
+                content=payload,
+                headers=headers,
+            )
+
+        if self._balancer is None:
+            return await send_copy()
+        return await self._balancer.send_request(send_copy, len(content) if media_type else 0)
+
+    async def _send(
+        self, method: str, path: str, response_type: type[ResponseT], **options: Any
+    ) -> ResponseT:
+        response = await self.open_response(method, path, **options)
         with self.translate_errors():
             data = await response.read()
         if response_type is bytes:
@@ -140,7 +174,7 @@ class Endpoint:
         """Return whether the node fails a strict probe, or does not answer it in time."""
         try:
             async with asyncio.timeout(SILENCE_SECONDS_MAX):
-                await self.request("GET", "/v1/health/ready", bytes, query={"is_strict": "true"})
+                await self._send("GET", "/v1/health/ready", bytes, query={"is_strict": "true"})
         except (ConsentryError, TimeoutError):
             return True
         return False
@@ -199,7 +233,7 @@ class Endpoint:
         query = {"is_strict": "true" if is_strict else None}
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
-                await self.request("GET", "/v1/health/ready", bytes, query=query)
+                await self._send("GET", "/v1/health/ready", bytes, query=query)
         except ConsentryError:
             if not is_recheck:
                 self._impairment_times[self] = self._loop.time()

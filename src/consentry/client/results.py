@@ -142,7 +142,8 @@ class ResultStream:
                 return download, await download.read(deadline, self._stall_seconds)
             except Exception as error:
                 downloads.pop(endpoint).close()
-                if isinstance(error, TimeoutError) and self._stall_seconds:
+                is_pending = isinstance(error, RunPendingError)  # The node's own answer
+                if isinstance(error, TimeoutError) and not is_pending and self._stall_seconds:
                     self._stall_seconds *= 2  # The node may only be slow.
                     raise UnavailableError(f"the download from {endpoint.url} stalled") from None
                 if isinstance(error, NodeFaultError):

@@ -237,7 +237,12 @@ class RunMethods(ClientBase):
                 continue
             with reraise_as(InvalidContractError, f"attachments.{name}"):
                 upload = upload_frame(
-                    self._session, source, draft.valid_for, idempotency_key, keeps_rows
+                    self._session,
+                    source,
+                    draft.valid_for,
+                    idempotency_key,
+                    keeps_rows,
+                    timeout_seconds,
                 )
                 added[name] = AttachmentDraft(await upload)
         return replace(draft, attachments=draft.attachments | added)

@@ -38,6 +38,7 @@ DEFAULT_TIMEOUT_SECONDS = 30.0
 CONNECT_TIMEOUT_SECONDS = 20.0
 KEEPALIVE_SECONDS = 240.0  # Below the node's, so that the client closes idle connections first
 CLOSE_TIMEOUT_SECONDS = 2.0
+COMMIT_CHECK_SECONDS = 3.0
 LONG_POLL_SECONDS = 20.0
 RESPONSE_GRACE_SECONDS = 0.5
 # A connection fails once the node's machine has acknowledged nothing for this long.
@@ -138,7 +139,12 @@ class Session:
         """
         silences = SilenceCounter(tolerated_count=0)
         impairment_times: dict[Endpoint, float] = {}
-        return [Endpoint(self._http, url, silences, impairment_times) for url in self.profile.urls]
+        endpoints = [
+            Endpoint(self._http, url, silences, impairment_times) for url in self.profile.urls
+        ]
+        if len(endpoints) == 1:
+            endpoints[0].assume_load_balancer(self.profile.member)
+        return endpoints
 
     @contextmanager
     def assign_gateway(self) -> Iterator[Endpoint]:
@@ -172,10 +178,12 @@ class Session:
         content: Any = None,
         timeout_seconds: float | None = None,
         first: Endpoint | None = None,
+        repetition_seconds: float = 0.0,
     ) -> ResultT:
         """Send a request to as many nodes as it takes to get an answer.
 
-        Unless `method` is GET, its copies share a request id, and so have one outcome.
+        Unless `method` is GET, its copies share a request id, and so have one outcome. For up to
+        `repetition_seconds`, a timeout repeats the request for twice as long if a node is healthy.
         """
         headers = None if method == "GET" else {REQUEST_ID_HEADER: secrets.token_hex(16)}
         copy_count = 0
@@ -193,12 +201,28 @@ class Session:
                 headers=headers,
             )
 
+        repetition_deadline = Deadline(repetition_seconds)
+        if timeout_seconds is None:
+            timeout_seconds = self.timeout_seconds
+        while True:
+            try:
+                return await self.run(send_copy, timeout_seconds, first=first)
+            except (TimeoutError, AuthenticationError) as error:
+                is_timeout = isinstance(error, TimeoutError)
+                if is_timeout and not repetition_deadline.is_expired and await self._can_commit():
+                    timeout_seconds *= 2
+                    continue
+                if method != "GET" and (copy_count > 1 or is_timeout):
+                    error.args = (f"{error}. It is unknown whether the request takes effect",)
+                raise
+
+    async def _can_commit(self) -> bool:
+        """Return whether a node answers a read of the ledger, which needs a majority."""
         try:
-            return await self.run(send_copy, timeout_seconds, first=first)
-        except (TimeoutError, AuthenticationError) as error:
-            if method != "GET" and (copy_count > 1 or isinstance(error, TimeoutError)):
-                error.args = (f"{error}. It is unknown whether the request takes effect",)
-            raise
+            await self.request("GET", "/v1/tables", bytes, timeout_seconds=COMMIT_CHECK_SECONDS)
+        except (ConsentryError, TimeoutError):
+            return False
+        return True
 
     async def iter_pages(
         self,

@@ -1,5 +1,8 @@
 """A connection: a client, and the contract fields that its statements share."""
 
+import threading
+from collections.abc import Callable
+from contextlib import suppress
 from typing import Any, Self
 
 from consentry.client import blocking
@@ -7,6 +10,9 @@ from consentry.client.asynchronous import ProfileSource
 from consentry.client.documents import encode_contract
 from consentry.dbapi.cursor import Cursor
 from consentry.dbapi.errors import InterfaceError, ProgrammingError, translate_errors
+from consentry.model.errors import ConsentryError
+
+CANCELLATION_WAIT_SECONDS = 2.0
 
 
 class Connection:
@@ -16,6 +22,7 @@ class Connection:
         self.fields = fields
         self.timeout_seconds = timeout_seconds
         self._client: blocking.Client | None = client
+        self._cancellations: list[threading.Thread] = []
 
     def __enter__(self) -> Self:
         return self
@@ -28,9 +35,22 @@ class Connection:
             raise InterfaceError("the connection is closed")
         return self._client
 
+    def cancel_run(self, get_run: Callable[[], blocking.Run]) -> None:
+        """Wait briefly for the cancellation, which then continues in the background."""
+
+        def send_cancellation() -> None:
+            with suppress(ConsentryError, OSError):
+                get_run().cancel()
+
+        thread = threading.Thread(target=send_cancellation, name="consentry-cancel", daemon=True)
+        thread.start()
+        self._cancellations = [*filter(threading.Thread.is_alive, self._cancellations), thread]
+        thread.join(CANCELLATION_WAIT_SECONDS)
+
     def close(self) -> None:
+        """A pending cancellation keeps the client open, until it is garbage collected."""
         client, self._client = self._client, None
-        if client is not None:
+        if client is not None and not any(map(threading.Thread.is_alive, self._cancellations)):
             client.close()
 
     def commit(self) -> None:

@@ -1,8 +1,9 @@
 """A cursor: submits one statement at a time, and holds its complete result."""
 
+import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import suppress
 from itertools import chain, islice
+from secrets import token_hex
 from typing import TYPE_CHECKING, Any, NamedTuple, Self
 
 import pyarrow
@@ -11,6 +12,7 @@ from pyarrow import types
 
 from consentry.client.blocking import Run
 from consentry.client.frames import convert_to_polars
+from consentry.client.session import DEFAULT_TIMEOUT_SECONDS, RESPONSE_GRACE_SECONDS
 from consentry.columnar.arrow_trees import iter_arrays
 from consentry.dbapi.errors import (
     DataError,
@@ -22,7 +24,6 @@ from consentry.dbapi.errors import (
 )
 from consentry.dbapi.polars_support import register_with_polars
 from consentry.dbapi.types import TypeCode
-from consentry.model.errors import ConsentryError
 from consentry.model.sql import split_at_token
 
 if TYPE_CHECKING:
@@ -85,22 +86,37 @@ class Cursor:
         sql, values = _name_parameters(operation, parameters)
         contract = {**fields, "sql": sql, "parameters": {**fields.get("parameters", {}), **values}}
         with translate_errors():
-            run = self.run = self.connection.get_client().submit(contract)
-            try:
-                table = run.fetch_result(timeout_seconds)
-            except (TimeoutError, KeyboardInterrupt) as error:
-                with suppress(ConsentryError, OSError):
-                    run.cancel()
-                if isinstance(error, TimeoutError):
-                    raise OperationalError(
-                        f"no result within timeout_seconds={timeout_seconds}; run {run.run_id} is "
-                        f"{run.status.current_state}"
-                    ) from error
-                raise
+            table = self._run_contract(contract, timeout_seconds)
         self._table = table
         batches = table.to_batches(_CONVERTED_ROW_COUNT)
         self._rows = chain.from_iterable(map(self._convert_batch, batches))
         return self
+
+    def _run_contract(
+        self, contract: dict[str, Any], timeout_seconds: float | None
+    ) -> pyarrow.Table:
+        client, key, started_at = self.connection.get_client(), token_hex(16), time.monotonic()
+        limit = None if timeout_seconds is None else timeout_seconds + RESPONSE_GRACE_SECONDS
+        try:
+            self.run = client.submit(contract, key, limit)
+            if timeout_seconds is None:
+                return self.run.fetch_result()
+            return self.run.fetch_result(max(started_at + timeout_seconds - time.monotonic(), 0))
+        except (TimeoutError, KeyboardInterrupt) as error:
+            run = self.run
+            # An unanswered submission may still take effect, and only its key finds the run.
+            self.connection.cancel_run(lambda: run or client.submit(contract, key))
+            if isinstance(error, KeyboardInterrupt):
+                raise
+            if run is None:
+                raise OperationalError(
+                    f"the submission has no answer: {error}. If a node answers in the next "
+                    f"{DEFAULT_TIMEOUT_SECONDS:.0f} s, this process cancels the run"
+                ) from error
+            raise OperationalError(
+                f"no result within timeout_seconds={timeout_seconds}; run {run.run_id} is "
+                f"{run.status.current_state}"
+            ) from error
 
     def executemany(self, operation: str, seq_of_parameters: Iterable[Parameters]) -> None:
         raise NotSupportedError("executemany would discard the results; call execute for each")

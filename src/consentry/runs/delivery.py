@@ -20,6 +20,7 @@ from consentry.model.identity import NodeId, User
 from consentry.runs.coordination import Coordinator, RunReport, create_not_recipient_error
 from consentry.runs.fetch import Fetch
 from consentry.runs.refusals import check_final_refusal, record_refusal
+from consentry.runs.result_checkpoints import ResultCheckpoints
 from consentry.runtime.tasks import wait_for_first
 from consentry.transport.interface import Peer
 from consentry.wire.contract import is_recipient
@@ -52,8 +53,10 @@ class Deliveries:
         # The approvers that failed a permit request, and have not shown a majority since
         self._unavailable_members: set[str] = set()
         self._reset_counts: Counter[NodeId] = Counter()  # Of the connection that fetches share
+        self._checkpoints = ResultCheckpoints(resources)
 
     def start(self) -> None:
+        self._checkpoints.start()
         self._resources.transport.register(CheckReceipts, self._handle_receipt_check)
         self._resources.ledger.add_listener(_RECEIPT_PREFIX, self._observe_receipt)
 
@@ -115,6 +118,7 @@ class Deliveries:
             is_schema_only,
             offset,
             reserve_memory,
+            self._checkpoints,
         )
         try:
             await self._prefetch_first_chunk(fetch, report)

@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -24,6 +25,7 @@ from consentry.model.errors import (
 )
 from consentry.model.identity import NodeId
 from consentry.protocol.leases import LEASE_SECONDS, LEASE_WAIT_SECONDS, compute_lease_seconds
+from consentry.runs.result_checkpoints import ResultCheckpoints
 from consentry.runs.result_tokens import ResultOpener
 from consentry.runtime.tasks import Backoff, gather_or_cancel, wait_for_first
 from consentry.transport.hedging import call_from_node, hedge, rank_from_node
@@ -72,6 +74,7 @@ class Fetch:
         is_schema_only: bool,
         offset: int,
         reserve_memory: Callable[[], Awaitable[None]] | None,
+        checkpoints: ResultCheckpoints,
     ) -> None:
         self._reserve_memory = reserve_memory  # None once the reservation exists
         self._is_memory_refused = False
@@ -92,11 +95,14 @@ class Fetch:
         self._deliveries: list[_Delivery] = []
         self._buffered: ResultChunk | None = None
         self._opener = None
-        if result.tokens is not None and not is_schema_only:
-            self._opener, offset = ResultOpener(resources, result.tokens, offset), 0
         # It starts with the chunk of the last byte that the client has, which may end the result.
         self._chunk_index = max(offset - 1, 0) // RESULT_CHUNK_BYTES
         self._skipped_bytes = offset - self._chunk_index * RESULT_CHUNK_BYTES
+        if result.tokens is not None and not is_schema_only:
+            start = checkpoints.find_checkpoint(result, offset)
+            share_checkpoint = partial(checkpoints.share_checkpoint, result)
+            self._opener = ResultOpener(resources, result.tokens, offset, start, share_checkpoint)
+            self._chunk_index, self._skipped_bytes = self._opener.first_chunk_index, 0
         self._may_have_unsent_bytes = False
         self.has_relayed_all = False
         self._closed = asyncio.Event()

@@ -61,7 +61,7 @@ def test_function_cannot_hold_eight_times_the_memory_budget(alliance):
     assert analyst.submit(contract).wait(TIMEOUT_SECONDS).state != "ready"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it starts at the first chunk")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it starts at its only batch")
 def test_resumed_download_of_a_tokenized_result_reads_only_its_end(alliance):
     rows = pyarrow.table({"iban": ["NL91"] * 100_000, "text": ["x" * 99] * 100_000})
     alliance.connect("bank_01", "admin").load_table("notes", rows)
@@ -78,6 +78,30 @@ def test_resumed_download_of_a_tokenized_result_reads_only_its_end(alliance):
         return len(byte_counts) >= 2 and None not in byte_counts and byte_counts
 
     assert wait_until(list_delivered_bytes)[-1] < byte_count / 2
+
+
+def test_tokenized_download_resumes_at_any_offset_and_node(alliance):
+    ibans = [f"NL{index}" * (index % 5) for index in range(380_000)]
+    rows = pyarrow.table({"iban": ibans, "text": ["x" * 99] * len(ibans)})
+    alliance.connect("bank_01", "admin").load_table("remarks", rows)
+    contract = create_contract(0, sql="SELECT * FROM bank_01.remarks", tokenize=["remarks.iban"])
+    run = finish_run(alliance, contract | {"escrows": ["bank_02"]})
+    profile, path = alliance.connect("bank_01").profile, f"/v1/runs/{run.run_id}/result"
+    first, *others = (replace(profile, urls=(url,)) for url in profile.urls)
+    data = send_request(first, "GET", path).data
+    assert sorted(pyarrow.ipc.open_stream(data).read_all()["iban"].to_pylist()) == sorted(ibans)
+    auditor = alliance.connect("bank_02", "auditor")
+
+    def list_delivered_bytes():
+        records = auditor.iter_audit_records(kind="delivery", contract_id=run.contract_id)
+        byte_counts = [record.byte_count for record in records]
+        return len(byte_counts) >= 2 and None not in byte_counts and byte_counts
+
+    assert send_request(others[0], "GET", f"{path}?offset={len(data) - 100}").data == data[-100:]
+    assert min(wait_until(list_delivered_bytes)) < len(data) / 2
+    for offset in (1, len(data) // 3, len(data) // 2, len(data) - 8, len(data)):
+        assert send_request(others[1], "GET", f"{path}?offset={offset}").data == data[offset:]
+    assert send_request(others[1], "GET", f"{path}?offset={len(data) + 1}").status == 400
 
 
 def test_download_that_exceeds_the_budget_is_not_logged_as_a_delivery(alliance):
@@ -159,7 +183,6 @@ def test_buffers_of_stalled_downloads_fit_the_memory_budget(alliance):
     assert statuses.count(200) * RESULT_CHUNK_BYTES <= MEMORY_BYTES
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only a download changes connections")
 def test_request_through_a_load_balancer_leaves_a_paused_node(alliance, tmp_path):
     """The client reuses its open connections, one of which leads to a node that is paused."""
     with run_haproxy(alliance, "bank_01", tmp_path, False, "127.0.0.1") as port:

@@ -40,7 +40,7 @@ def test_editor_attaches_a_file_and_a_run(alliance, open_console, tmp_path):
 
 def test_editor_names_the_skipped_lines_of_a_file(open_console, tmp_path):
     (path := tmp_path / "suspects.csv").write_text(
-        "<b>May</b>\n\nname,n\nAl,1\nBo,2\n\nEnd of the list\n"
+        "May <b>list</b>\n\nname,n\nAl,1\nBo,2\n\nEnd of the list\n"
     )
     page = open_console("bank_01", "analyst", "#/analysis")
     click(page, "Attach…")
@@ -48,7 +48,10 @@ def test_editor_names_the_skipped_lines_of_a_file(open_console, tmp_path):
     page.get_by_label("CSV or Parquet file").set_input_files(path)
     click(page, "Attach")
     expect(page.get_by_role("dialog", name="Skipped lines").locator("p")).to_have_text(
-        ["skipped the title on line 1: '<b>May</b>'", "skipped the footer line 'End of the list'"]
+        [
+            "skipped the title on line 1: 'May <b>list</b>'",
+            "skipped the footer line 'End of the list'",
+        ]
     )
     click(page, "Close")
     expect(page.get_by_label("Parameters and terms")).to_have_value(re.compile("frame_id"))

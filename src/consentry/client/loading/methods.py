@@ -1,7 +1,6 @@
 """The client methods that load, list, change and drop the member's own tables."""
 
 import asyncio
-import io
 import threading
 from collections import deque
 from collections.abc import Awaitable, Callable, Generator, Mapping, Sequence
@@ -9,8 +8,6 @@ from contextlib import suppress
 from datetime import datetime
 from secrets import token_hex
 from typing import TYPE_CHECKING, Any, TypeVar
-
-import aiohttp
 
 from consentry.client.loading.options import (
     ColumnMapping,
@@ -150,7 +147,10 @@ class TableMethods(ClientBase):
                 tuple(key_names),
                 declared_time,
             )
-            return await self._session.request("POST", path, TableInfo, body=request)
+            # A slow or lost reply must not fail a load that commits.
+            return await self._session.request(
+                "POST", path, TableInfo, body=request, repetition_seconds=REMOVAL_TIMEOUT_SECONDS
+            )
 
         try:
             if mode == "append":
@@ -327,7 +327,8 @@ class TableMethods(ClientBase):
                 "/v1/table-parts",
                 UploadedPart,
                 query={"table": name},
-                content=aiohttp.BytesIOPayload(io.BytesIO(data), content_type=PARQUET_MEDIA_TYPE),
+                content=data,
+                media_type=PARQUET_MEDIA_TYPE,
                 headers=headers,
             ),
             self._session.timeout_seconds + len(data) / UPLOAD_RATE_MIN_BYTES_PER_SECOND,

@@ -10,12 +10,13 @@ from consentry.model.version import VERSION
 from consentry.node.api.routing import Call, Router
 from consentry.node.context import NodeContext
 from consentry.node.metrics import METRICS_MEDIA_TYPE, get_disk_free_bytes, get_node_key
-from consentry.runtime.tasks import gather_or_cancel
+from consentry.runtime.tasks import gather_or_cancel, wait_for_first
 from consentry.wire.api import NodeHealth, NodeState, PeerHealth
 
 router = Router()
 
 PROBE_SECONDS = 1.5
+MEMBER_PROBE_SECONDS = 0.5
 
 
 @router.route("GET", "/v1/health/live", is_public=True, needs_ledger=False)
@@ -40,10 +41,13 @@ async def check_readiness(call: Call, is_strict: bool = False) -> dict[str, str]
 
 
 @router.route("GET", "/v1/health", needs_ledger=False)
-async def get_health(call: Call, probe_peers: bool = False) -> NodeHealth:
+async def get_health(
+    call: Call, probe_peers: bool = False, probe_member: bool = False
+) -> NodeHealth:
     """Return this node's state and which nodes it suspects.
 
-    A node suspects only nodes that it has called. `probe_peers` first calls the whole roster.
+    A node suspects only nodes that it has called. `probe_peers` first calls the whole roster, and
+    `probe_member` only the nodes of its own member.
     """
     context = call.context
     transport, members = context.transport, list(context.environment.roster)
@@ -52,6 +56,12 @@ async def get_health(call: Call, probe_peers: bool = False) -> NodeHealth:
         with suppress(TimeoutError):
             async with asyncio.timeout(PROBE_SECONDS):
                 await gather_or_cancel(map(transport.wait_until_silent, nodes))
+    elif probe_member:
+        own_node = context.environment.node
+        if nodes := [node for node in transport.rank_nodes(own_node.member) if node != own_node]:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(MEMBER_PROBE_SECONDS):
+                    await wait_for_first(list(map(transport.wait_until_silent, nodes)))
     state, message = _get_state(context)
     if state == "ready":
         message = _get_notice(context)
