@@ -9,7 +9,7 @@ import pytest
 
 import consentry
 import consentry.dbapi
-from consentry.model.errors import InvalidRequestError, NotFoundError
+from consentry.model.errors import NotFoundError
 from tests.support.alliances import TIMEOUT_SECONDS, create_policy
 
 RULE = {**create_policy()["rules"][0], "allow_standing": True}
@@ -95,7 +95,6 @@ def test_revoked_result_does_not_read_ready_while_its_owner_is_silent(alliance, 
     assert status.current_state != "ready" or "bank_02" in status.waiting_for
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="every TimeoutError counts as a stall")
 def test_fetch_of_a_pending_run_through_one_url_raises_run_pending_error(analyst):
     run = analyst.submit(create_contract(purpose="research"))
     with pytest.raises(consentry.RunPendingError):
@@ -118,7 +117,6 @@ def test_recipient_iterates_runs_while_the_requester_is_silent(alliance, analyst
         assert next(runs).run_id == run.run_id
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the timeout starts after submit")
 def test_driver_timeout_covers_the_submission(alliance):
     profile_path = alliance.get_profile_path("bank_01")
     options = {"purpose": "research", "owners": ["bank_02"], "timeout_seconds": 0.5}
@@ -183,9 +181,6 @@ def test_rule_with_a_postcondition_approves_no_run_that_the_escrow_must_refuse(
     assert (status.state, status.member) != ("refused", "bank_03"), status.message
 
 
-@pytest.mark.xfail(
-    strict=True, raises=InvalidRequestError, reason="the table's columns are ignored"
-)
 @pytest.mark.parametrize(
     ("suffix", "header", "row", "options"),
     [

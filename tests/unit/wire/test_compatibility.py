@@ -34,6 +34,8 @@ GUARDED_ADDITIONS: dict[str, str] = {
     "NORMAL response GetScanBacklog": "a node of version 6 fails it, and so gets no scan task",
     "NORMAL request CheckSlowStream": "a node of version 6 fails it, and so keeps its stream",
     "NORMAL response CheckSlowStream": "a node of version 6 fails it, and so keeps its stream",
+    "NORMAL request ShareCheckpoint": "a node of version 6 fails it, and resumes from the start",
+    "NORMAL response ShareCheckpoint": "a node of version 6 fails it, and resumes from the start",
     "stream RunScanTask": "sent only to a node that has answered GetScanBacklog",
     "NORMAL request PreviewApprovals": "the caller treats a node of version 6 as silent",
     "NORMAL response PreviewApprovals": "the caller treats a node of version 6 as silent",
