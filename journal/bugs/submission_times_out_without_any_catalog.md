@@ -10,3 +10,6 @@
 - **Test:** `tests/integration/consent/test_catalogs.py::test_run_waits_for_the_only_owner_of_an_alliance_table`
 - **Failed attempts:** Another member's table was first rejected, because the owner may lack its columns and types. The digest
   covers that. A stored run without a contract would touch the ledger, the listings, cancellation and the audit trail.
+- **What remains:** If nobody who answers knows the table's columns, no contract can be planned or signed. `submit` waits, and its `TimeoutError` names the owner
+  (`test_submission_without_a_catalog_names_the_owner`). A refusal would be false, since the request may be valid. With a paused owner, a short
+  timeout blamed the analyst's own member, because the node answered only after the catalog's request had timed out. It now answers once a named owner is unreachable.

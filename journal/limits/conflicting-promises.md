@@ -7,7 +7,6 @@ test that is marked as an expected failure, or that asserts the limit which the 
 |---|---|---|---|
 | Silent peers delay the first grant by about 3 s | Nothing is granted while all of two or more peers are silent | A rolled-back member would serve revoked contracts | `test_witnesses.py` |
 | Identical rows are not saved twice | Concurrent runs that take over 30 s | An endless run would block the others | `test_conflicting_promises.py` |
-| A node runs at most 512 analyses | Up to 1,024 for analysts with few runs | One analyst would block all colleagues | The same |
 | `rerun` repeats a run | Not at a member that was only a recipient | It would learn the SQL and parameters | `test_known_issues.py` |
 | Each row leaves its owner once | A repeated attempt | An escrow keeps no input after an attempt's permits have closed | `test_stages.py` |
 | A saved step serves matching queries | A `UNION`, `VARIANT` or row value; reads by position | The result would change | `test_reductions.py` |

@@ -65,9 +65,8 @@ def renew_after_the_only_reinstatement(script):
 
 
 def add_keys_to_a_transfer(script, byte_count):
-    """The release has 9,000 bytes of rows, and the keys of 10 outputs."""
-    add_reuse_of_outputs(script)
-    script.events[-1]["key_count"] = 10
+    """The release has 9,000 bytes of rows, and 1,600 of keys and headers."""
+    add_reuse_of_outputs(script)["details"]["overhead_byte_count"] = 1600
     script.transfers[-1]["byte_count"] = byte_count
 
 
@@ -244,7 +243,7 @@ def add_reuse_of_outputs(script, retained_until=1000):
 def add_key_grant(script, release, contexts):
     fields = {"sender": "b/0", "attempt_id": release["attempt_id"], "table": release["table"]}
     fields["retained_until"] = release["details"]["retention"]["retained_until"]
-    script.add_event("key_grant", release["time"], **fields, key_count=1, contexts=contexts)
+    script.add_event("key_grant", release["time"], **fields, contexts=contexts)
 
 
 def add_reuse_of_two_fills(script, retained_until=900):

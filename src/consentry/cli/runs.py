@@ -249,7 +249,7 @@ def runs(limit: int, search: str) -> None:
         (
             item.run_id,
             format_time(item.submitted_at),
-            item.current_state,
+            _describe_state(item),
             item.requester,
             item.title,
         )
@@ -367,6 +367,12 @@ def _wait_with_progress(pending_run: "Run", deadline: "Deadline") -> None:
                 failure = "" if isinstance(error, RunPendingError) else f"Retrying: {error}"
                 if deadline.is_expired:
                     raise pending_run.status.create_pending_error() from None
+
+
+def _describe_state(run_status: "RunStatus") -> str:
+    if run_status.state == "ready" and run_status.waiting_for:
+        return f"ready, unconfirmed by {', '.join(run_status.waiting_for)}"
+    return run_status.current_state
 
 
 def _describe_progress(run_status: "RunStatus") -> str:

@@ -28,6 +28,9 @@ from consentry.wire.runs import RunRecord, get_run_key
 from consentry.wire.signing import ALL_KEYS, Signed
 
 CONTRACT_BYTES_MAX = 2 * 1024 * 1024
+# Follows the run id in the subject of a contract that is proposed for no other run id. After a
+# refusal, release 0.6.0 proposed the same contract for the next one.
+SINGLE_PROPOSAL_SUFFIX = "/only"
 _CACHE_SIZE = 512
 
 
@@ -130,13 +133,19 @@ class Contracts:
         of a submission whose node failed before `discard_contract`.
         """
         keys = [CLOSED_PREFIX + record.key for record in records]
-        keys += dict.fromkeys(get_run_key(record.subject) for record in records if record.subject)
-        stored = await self._resources.ledger.read(keys)
+        run_keys = {
+            record.key: get_run_key(record.subject.removesuffix(SINGLE_PROPOSAL_SUFFIX))
+            for record in records
+            if record.subject
+        }
+        stored = await self._resources.ledger.read([*keys, *dict.fromkeys(run_keys.values())])
 
         def has_lost_run_id(record: Record) -> bool:
-            run = stored.get(get_run_key(record.subject))
-            if run is None or not run.group:  # After a refusal, it may have won the next run id.
+            run = stored.get(run_keys.get(record.key, ""))
+            if run is None:
                 return False
+            if not run.group:  # A refusal
+                return record.subject.endswith(SINGLE_PROPOSAL_SUFFIX)
             return get_contract_key(decode(run.value, RunRecord).public_contract_id) != record.key
 
         return {r.key for r in records if CLOSED_PREFIX + r.key in stored or has_lost_run_id(r)}

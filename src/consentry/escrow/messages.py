@@ -9,7 +9,7 @@ from consentry.consent.contracts import SignedContract
 from consentry.consent.messages import Delegation
 from consentry.model.errors import CorruptFileError, DiskWriteError, UnavailableError
 from consentry.model.identity import NodeId
-from consentry.transport.interface import Lane, Request
+from consentry.transport.interface import ConcurrencyLimit, Lane, Request
 from consentry.wire.api import PAGE_SIZE_MAX
 from consentry.wire.consent import Snapshots
 from consentry.wire.records import PermitSet
@@ -177,11 +177,27 @@ class ReadDelivery(Request[ResultChunk], frozen=True):
     chunk_index: int
 
 
+_ResultIds = Annotated[
+    tuple[Annotated[str, Meta(pattern=r"\A[\w.-]{1,128}\Z")], ...], Meta(max_length=PAGE_SIZE_MAX)
+]
+
+
+class CheckRowLimits(Request[dict[str, list[str]]], frozen=True):
+    """Gateway to escrow, for the statuses of the caller's recipient `user`.
+
+    Returns the approvers whose `max_result_rows` each result exceeds, and omits one if unknown.
+    """
+
+    tag = "CheckRowLimits"
+    result_ids: _ResultIds
+    user: str
+
+    def get_concurrency_limit(self) -> ConcurrencyLimit:
+        return ConcurrencyLimit("checks of row limits", 16)
+
+
 class FindEvictions(Request[list[str]], frozen=True):
     """Gateway to escrow, for statuses. Returns those of `result_ids` that a user has evicted."""
 
     tag = "FindEvictions"
-    result_ids: Annotated[
-        tuple[Annotated[str, Meta(pattern=r"\A[\w.-]{1,128}\Z")], ...],
-        Meta(max_length=PAGE_SIZE_MAX),
-    ]
+    result_ids: _ResultIds

@@ -13,6 +13,7 @@ from consentry.escrow.fetch.join_keys import KeySender
 from consentry.escrow.jobs import Jobs
 from consentry.escrow.load_reports import LoadReports
 from consentry.escrow.results import ResultSender
+from consentry.escrow.row_limits import RowLimits
 from consentry.escrow.stages.sessions import Sessions
 from consentry.escrow.store.object_store import ObjectStore
 from consentry.escrow.store.objects import RETAINED_GROUP, SAVED_STEP_GROUP
@@ -67,6 +68,7 @@ def start_escrow(
     cancellations.start()
     sessions.start()
     ResultSender(resources, attempts, releases).start()
+    RowLimits(resources, contracts).start()
     pieces.start()
     store.start()
     storage_quota.start()

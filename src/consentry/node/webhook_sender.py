@@ -64,6 +64,7 @@ class _Queues:
     first_post_count: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(0))
     retries: asyncio.Queue[_Delivery] = field(default_factory=asyncio.PriorityQueue)
     response_time: float = 0.0  # Of the receiver's last response, by the event loop's clock
+    is_unresponsive: bool = False  # A post has timed out, and none has had a response meanwhile
 
     def add_first_post(self, delivery: _Delivery) -> None:
         self.first_posts.append(delivery)
@@ -113,7 +114,9 @@ class WebhookSender:
                 post = self._resources.tasks.start(self._send_delivery(session, delivery, queues))
                 posts.add(post)
                 post.add_done_callback(posts.discard)
-                timeout_seconds = _SILENCE_SECONDS
+                # Slower retries would exceed `_RETRY_SECONDS_MAX` from 30 notifications on.
+                is_paced = is_retry and queues.is_unresponsive
+                timeout_seconds = _FAILURE_INTERVAL_SECONDS if is_paced else _SILENCE_SECONDS
                 while timeout_seconds > 0 and not post.done():
                     await asyncio.wait([post], timeout=timeout_seconds)
                     timeout_seconds = queues.response_time + _SILENCE_SECONDS - get_time()
@@ -124,13 +127,15 @@ class WebhookSender:
         self, session: aiohttp.ClientSession, delivery: _Delivery, queues: _Queues
     ) -> bool:
         """Return False after a failure, for which a retry is scheduled."""
-        resources, record = self._resources, delivery.record
+        resources, record, response_time = self._resources, delivery.record, queues.response_time
         try:
             if resources.ledger.get_local(CLOSED_PREFIX + record.key) is None:
                 await self._send_record(session, record)
                 resources.ledger.publish([resources.create_closure(record.key)])
         except (UnavailableError, aiohttp.ClientError, TimeoutError, UnicodeError) as error:
             _logger.warning("%s was not delivered: %r", record.key, error)
+            if isinstance(error, TimeoutError) and queues.response_time == response_time:
+                queues.is_unresponsive = True
             delivery.failure_count += 1
             delay_seconds = delivery.backoff.get_next_delay()
             asyncio.get_running_loop().call_later(
@@ -168,6 +173,7 @@ class WebhookSender:
         async with session.post(
             webhook.url, data=body, headers=headers, allow_redirects=False
         ) as response:
-            self._queues[notification.webhook_id].response_time = asyncio.get_running_loop().time()
+            queues = self._queues[notification.webhook_id]
+            queues.response_time, queues.is_unresponsive = asyncio.get_running_loop().time(), False
             if not 200 <= response.status < 300:
                 raise UnavailableError(f"webhook {webhook.webhook_id} answered {response.status}")

@@ -201,7 +201,11 @@ class FragmentSender:
         async def stop_stream(input_index: int, is_received: bool) -> ReleaseClosure:
             if not is_complete:
                 await stream.abort()
-            return ReleaseClosure(stream.get_byte_count(input_index), is_complete)
+            return ReleaseClosure(
+                stream.get_byte_count(input_index),
+                is_complete,
+                stream.get_overhead_byte_count(input_index),
+            )
 
         releases = [
             OpenRelease(record, partial(stop_stream, index)) for index, record in enumerate(records)

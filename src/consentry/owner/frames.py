@@ -41,7 +41,9 @@ class FrameSender:
         async def stop_stream(is_received: bool) -> ReleaseClosure:
             if not is_complete:
                 await stream.abort()
-            return ReleaseClosure(stream.get_byte_count(0), is_complete)
+            return ReleaseClosure(
+                stream.get_byte_count(0), is_complete, stream.get_overhead_byte_count(0)
+            )
 
         is_source = request.frame.table_name in map(
             contract.get_source_name, contract.flows.key_flows

@@ -10,7 +10,10 @@ from collections.abc import Iterable, Sequence
 
 from consentry.consent.messages import CATALOG_LIFETIME_SECONDS, GetCatalog, InvalidateCatalog
 from consentry.consent.resources.peers import PeerResources
+from consentry.model.errors import UnavailableError
 from consentry.runs.routing import Router
+from consentry.runtime.tasks import wait_for_first
+from consentry.transport.hedging import wait_until_unreachable
 from consentry.wire.storage import Catalog, PublishedTable
 
 _STALE_CATALOG_DELAY_SECONDS = 1.0
@@ -66,6 +69,21 @@ class Catalogs:
         if unknown := [task for member, task in requests.items() if member not in self._catalogs]:
             await asyncio.wait(unknown)
         return self._get_known_catalogs(requests)
+
+    async def require_catalog(self, member: str) -> None:
+        """Raise `UnavailableError` if no table of `member` is known, and it is unreachable.
+
+        The request takes longer to time out than many clients wait, and they would not learn why.
+        """
+        if self.has_catalog(member) or self.get_invalidated_tables(member):
+            return
+        nodes = self._resources.environment.roster.get_member(member).node_ids
+        request = self._start_request(member)
+        await wait_for_first(
+            [asyncio.wait([request]), wait_until_unreachable(self._resources.transport, nodes)]
+        )
+        if not request.done():
+            raise UnavailableError(f"the catalog of {member} is not available: it does not answer")
 
     async def confirm_catalogs(
         self, members: Sequence[str], oldest_time: float

@@ -129,6 +129,8 @@ class ApprovalCollector:
                 self._reviewers[approver] = None
             except UnavailableError as error:
                 self._show_wait(approver, get_wait_reason(error))
+                if self._progress.is_contract_approved:  # It waits for no decision.
+                    self._progress.state = "running"
                 self._router.report_answer(approver, is_rule_approval=False)
                 self._progress.unreachable_members[approver] = None
                 delay_seconds = retry_backoff.get_next_delay()

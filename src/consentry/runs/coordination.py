@@ -36,6 +36,7 @@ from consentry.runs.polling import ApprovalPoller
 from consentry.runs.queue import RunQueue
 from consentry.runs.recipient_index import index_run
 from consentry.runs.routing import Router
+from consentry.runs.running_limit import RunningLimit
 from consentry.runs.status import create_status
 from consentry.runs.withdrawals import Withdrawals
 from consentry.runtime.cache import LruCache
@@ -56,7 +57,6 @@ from consentry.wire.runs import (
 from consentry.wire.views import RunStatus
 
 RUNNING_COUNT_MAX = 512
-_RUNNING_COUNT_PER_USER_MIN = 16  # Admitted past that count, up to twice the count
 OPEN_COUNT_MAX = 10_000  # Including the runs that wait for approval
 # Past that count, analysts with fewer open runs than this are admitted, up to twice the count.
 OPEN_COUNT_PER_USER_MIN = 100
@@ -144,6 +144,7 @@ class Coordinator:
         self.check_window: WindowCheck  # `Schedules` sets it
         self._router = router
         self._queue = RunQueue()
+        self._running_limit = RunningLimit(RUNNING_COUNT_MAX)
         self._resources = resources
         self._contracts = contracts
         self._permits = permits
@@ -177,17 +178,7 @@ class Coordinator:
                 f"this node is already driving {len(self._active)} unfinished runs, "
                 f"{user_run_count} of them yours; cancel those that no longer need approval"
             )
-        if len(self._active) >= RUNNING_COUNT_MAX:
-            self._check_running_count(user)
-
-    def _check_running_count(self, user: str) -> None:
-        users = [item.driver.run.user for item in self._active.values() if item.driver.is_executing]
-        is_light_user = users.count(user) < min(_RUNNING_COUNT_PER_USER_MIN, RUNNING_COUNT_MAX)
-        if len(users) >= RUNNING_COUNT_MAX * (2 if is_light_user else 1):
-            raise OverloadedError(
-                f"this node is already driving {len(users)} running runs, "
-                f"{users.count(user)} of them yours"
-            )
+        self._running_limit.check_submission(user)
 
     def drive_run(self, run: RunRecord) -> None:
         if run.run_id not in self._active and self._find_report(run) is None:
@@ -196,6 +187,7 @@ class Coordinator:
                 self._contracts,
                 self._router,
                 self._queue,
+                self._running_limit,
                 self._poller,
                 run,
                 self.check_window,

@@ -51,6 +51,7 @@ from consentry.runs.routing import ESCROW_AFFINITY, Router
 from consentry.runs.token_drafts import create_token_key, list_tokenized_columns
 from consentry.runs.type_conflicts import plan_draft
 from consentry.runtime.priority import attribute_work
+from consentry.runtime.tasks import gather_or_cancel
 from consentry.transport.interface import Lane, Peer
 from consentry.wire.contract import (
     CONTRACT_FORMAT_VERSION,
@@ -94,7 +95,10 @@ class Drafter:
         self, user: User, draft: ContractDraft, *, is_preview: bool = False
     ) -> SignedContract:
         """A preview renews no frame, so it must not be proposed."""
-        with attribute_work(f"{self._resources.member}/{user.name}"):
+        with (
+            attribute_work(f"{self._resources.member}/{user.name}"),
+            self._attachments.reuse_schemas(user, draft),
+        ):
             entry = await self._create_contract(user, draft, is_preview)
             unreviewed = await preview_unreviewed_conditions(self._resources, entry)
             if unreviewed == Conditions():
@@ -129,6 +133,12 @@ class Drafter:
         if not all(map(self._catalogs.has_catalog, draft.owners)):
             table_names = await resources.engine.find_tables(_list_queries(draft))
             resources.tasks.start(self._prefetch_plan(draft, attached, parameters, table_names))
+            named_owners = {owner for owner, _ in table_names}
+            await gather_or_cancel(
+                self._catalogs.require_catalog(name)
+                for name in draft.owners
+                if name in named_owners
+            )
         catalogs = await self._catalogs.get_catalogs(members)
         if table_names is None:
             table_names = _guess_tables(draft, catalogs)

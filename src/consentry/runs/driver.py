@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -42,9 +43,10 @@ from consentry.runs.progress import Progress
 from consentry.runs.queue import QueueEntry, RunQueue
 from consentry.runs.retries import RetryPolicy
 from consentry.runs.routing import ESCROW_AFFINITY, Router
+from consentry.runs.running_limit import RunningLimit, RunningSlot
 from consentry.runs.status import create_status
 from consentry.runs.windows import wait_for_parties
-from consentry.runtime.overload import LASTING_SILENCE_SECONDS
+from consentry.runtime.overload import LASTING_SILENCE_SECONDS, get_confirmation_seconds
 from consentry.runtime.tasks import Backoff, retry_while_unavailable, wait_for_first
 from consentry.transport.hedging import call_until_unreachable, hedge
 from consentry.wire.records import get_slot_key
@@ -55,12 +57,13 @@ from consentry.wire.runs import (
     get_outcome_key,
     get_proposal_key,
 )
-from consentry.wire.views import ReuseMiss, RunStatus
+from consentry.wire.views import ReuseMiss, RunStatus, WaitReason
 
 _DELEGATION_SECONDS = 2.0
 _CONGESTED_DELEGATION_SECONDS = 8.0
 _RESUMED_AGE_SECONDS = 60.0  # After a takeover or a restart, an older run is part of a backlog.
 _EVIDENCE_SECONDS = 1.0  # A waiting fetch needs a few iterations of a busy event loop.
+_SILENCE_CHECK_SECONDS = 1.0
 _MESSAGE_LENGTH_MAX = 2000
 _DECLINING_REASONS = (RefusalReason.NO_TRUSTED_ESCROW, RefusalReason.QUOTA_EXCEEDED)  # Of an escrow
 
@@ -96,6 +99,11 @@ async def read_outcome(resources: LedgerResources, run_id: str) -> Outcome | Non
     return await commit_outcome(resources, run_id, decode(marker.value, Outcome))
 
 
+def _get_approved_key(entry: SignedContract) -> str:
+    """Its record says that every approver has approved a contract that can have further runs."""
+    return f"standing_approved/{entry.public_id}"
+
+
 class Driver:
     def __init__(
         self,
@@ -103,6 +111,7 @@ class Driver:
         contracts: Contracts,
         router: Router,
         queue: RunQueue,
+        running_limit: RunningLimit,
         poller: ApprovalPoller,
         run: RunRecord,
         check_window: WindowCheck,
@@ -110,6 +119,7 @@ class Driver:
         self._check_window = check_window
         self._router = router
         self._queue = queue
+        self._running_limit = running_limit
         self._poller = poller
         self.run = run
         self._resources = resources
@@ -122,6 +132,9 @@ class Driver:
         self.expected_result: ResultReference | None = None
         self.has_expected_result = asyncio.Event()
         self.unanswered_nodes: set[NodeId] = set()  # Each may still be running an attempt.
+        self._entry: SignedContract | None = None
+        self._calling_nodes: dict[NodeId, None] = {}  # Those with an `ExecuteRun` in progress
+        self._stall = ExecutionReply()  # The reply to the last attempt
         self._stored_at = -math.inf
         self._called_escrows: dict[str, None] = {}
         self._delegated_approvers: Sequence[str] = ()  # Those that an escrow is asking
@@ -136,10 +149,6 @@ class Driver:
     def has_called_escrow(self) -> bool:
         return bool(self._called_escrows)
 
-    @property
-    def is_executing(self) -> bool:
-        return ("executing", None) in self.progress.events or bool(self._delegated_approvers)
-
     def list_called_escrows(self) -> list[str]:
         return list(self._called_escrows)
 
@@ -150,11 +159,26 @@ class Driver:
             self.run,
             None,
             progress.state,
-            progress.waiting_for,
+            self._get_wait_reasons(),
             events,
             progress.get_timings(),
             [signed for signed, _ in self.collector.approvals.values()],
         )
+
+    def _get_wait_reasons(self) -> dict[str, WaitReason]:
+        """Between attempts, the cause of the wait takes precedence over the steps of a retry."""
+        reasons = self.progress.waiting_for
+        if self._calling_nodes or not {"approval", "queue"}.issuperset(reasons.values()):
+            return reasons
+        if self._entry is not None and (self.has_called_escrow or "queue" in reasons.values()):
+            with suppress(RefusedError):
+                escrows = self._list_escrows(self._entry)
+                if all(map(self._router.escrow_outages.has_outage, escrows)):
+                    return dict.fromkeys(escrows, "outage")
+        # An outage may have ended since. The collector shows that of an approver.
+        if self._stall.waiting_for and self._stall.wait_reason != "outage":
+            return dict.fromkeys(self._stall.waiting_for, self._stall.wait_reason)
+        return reasons
 
     def accept_report(self, escrow: str, report: ReportApprovals) -> None:
         """Take the approvals that `escrow` has obtained with the permits of its attempt."""
@@ -168,6 +192,7 @@ class Driver:
 
     def accept_wait(self, escrow: str, report: ReportWait) -> None:
         if escrow in self._called_escrows and self.progress.state == "running":
+            self._router.escrow_outages.record_answer(escrow)
             self.progress.waiting_for = {escrow: report.reason}
             if report.reason in ("inputs", "computation"):
                 self.progress.queue_entry.report_execution()
@@ -181,7 +206,7 @@ class Driver:
     async def drive_run(self) -> Outcome:
         resources = self._resources
         random = resources.environment.random
-        entry = await retry_while_unavailable(
+        entry = self._entry = await retry_while_unavailable(
             random, lambda: self._contracts.get_contract(self.run.contract_id)
         )
         result, refusal = None, None
@@ -206,8 +231,18 @@ class Driver:
         )
 
     def _show_execution(self, escrow: str) -> None:
-        self.progress.state, self.progress.waiting_for = "running", {escrow: "inputs"}
+        has_outage = self._router.escrow_outages.has_outage(escrow)
+        self.progress.state = "running"
+        self.progress.waiting_for = {escrow: "outage" if has_outage else "inputs"}
         self.progress.add_event("executing")
+        if self._entry is not None and self._entry.contract.max_runs > 1:
+            self._record_approval(self._entry)
+
+    def _record_approval(self, entry: SignedContract) -> None:
+        resources, key = self._resources, _get_approved_key(entry)
+        if not self.progress.is_contract_approved and resources.ledger.get_local(key) is None:
+            resources.ledger.publish([resources.create_record(key, None)])
+        self.progress.is_contract_approved = True
 
     async def _watch_expiry(self, entry: SignedContract) -> ResultReference:
         environment, expires_at = self._resources.environment, entry.contract.expires_at
@@ -218,6 +253,9 @@ class Driver:
     async def _obtain_result(self, entry: SignedContract) -> ResultReference:
         collector, member = self.collector, self._resources.member
         others = [approver for approver in entry.contract.approvers if approver != member]
+        if entry.contract.parent is not None or entry.contract.max_runs > 1:
+            record = self._resources.ledger.get_local(_get_approved_key(entry))
+            self.progress.is_contract_approved = record is not None
         if entry.contract.parent is not None:
             await self._prepare_child(entry)
         if not self.progress.queue_entry.is_resumed:
@@ -235,7 +273,7 @@ class Driver:
             if (parent := entry.contract.parent) is not None and parent.is_scheduled:
                 check = partial(self._check_window, self.run.user, parent.created_at)
                 await retry_while_unavailable(self._resources.environment.random, check)
-            reply = await self._execute(entry)
+            reply = self._stall = await self._execute(entry)
             if reply.result is not None:
                 return reply.result
             self.progress.waiting_for = dict.fromkeys(reply.waiting_for, reply.wait_reason)
@@ -253,9 +291,9 @@ class Driver:
         self.collector.parent_slot = await retry_while_unavailable(
             environment.random, partial(register_child, resources, self.run)
         )
-        if resources.ledger.get_local(key := f"standing_approved/{entry.public_id}") is None:
+        if not self.progress.is_contract_approved:
             await self._collect_parent_approvals(entry)
-            resources.ledger.publish([resources.create_record(key, None)])
+            self._record_approval(entry)
         while (seconds := (get_window_end(entry.contract) or 0) - environment.get_time()) > 0:
             self.progress.waiting_for = {resources.member: "window"}
             await asyncio.sleep(min(seconds + 0.001, 60.0))
@@ -318,6 +356,7 @@ class Driver:
             and entry.contract.parent is None  # An owner may make it wait for a load.
             and not entry.contract.attached_runs  # A permit for their origins cannot start early.
             and self._is_new_run
+            and self._running_limit.has_free_slot(self.run.user)
             and self._router.expects_rule_approvals(others)
         )
 
@@ -387,9 +426,8 @@ class Driver:
     async def _place_run(self, entry: SignedContract) -> Placement | None:
         """Return None if a tentative request to the first escrow can stand for its probe."""
         resources, run, escrows = self._resources, self.run, self._list_callable_escrows(entry)
-        place = partial(
-            place_run, resources, self._router.escrow_levels, entry, escrows, run.run_id
-        )
+        levels, outages = self._router.escrow_levels, self._router.escrow_outages
+        place = partial(place_run, resources, levels, outages, entry, escrows, run.run_id)
         if self._first_offer is not None and (first := self._first_offer[0]) in escrows:
             escrows.sort(key=first.__ne__)
             return await place(False, self._first_offer[1])
@@ -419,7 +457,60 @@ class Driver:
     async def _execute(
         self, entry: SignedContract, delegation: Delegation | None = None
     ) -> ExecutionReply:
+        """Make one attempt, within the node's limit of running runs."""
+        progress, outages = self.progress, self._router.escrow_outages
+        escrows = self._list_escrows(entry)
+        if all(map(outages.is_unreachable, escrows)):  # A call would hold the run's queue slot.
+            for escrow in escrows:
+                outages.record_outage(escrow)
+            if delegation is None:
+                self._show_execution(escrows[0])
+            progress.unreachable_members[escrows[0]] = None
+            return ExecutionReply(None, tuple(escrows), "outage")
+        slot = self._running_limit.request_slot(self.run.user)
+        try:
+            if not slot.granted.is_set():
+                progress.queue_entry.release()
+                await progress.wait_in_queue(slot.granted.wait())
+            return await wait_for_first(
+                [self._call_escrows(entry, delegation), self._watch_silence(slot)]
+            )
+        finally:
+            self._running_limit.release_slot(slot)
+
+    async def _watch_silence(self, slot: RunningSlot) -> ExecutionReply:
+        """Release `slot` while no called node answers. The calls stay open, as their jobs may."""
+        progress, outages = self.progress, self._router.escrow_outages
+        get_time = asyncio.get_running_loop().time
+        started_at = get_time()
+        silent_escrows: dict[str, WaitReason] = {}
+        earlier_reasons: dict[str, WaitReason] = {}
+        while True:
+            await asyncio.sleep(_SILENCE_CHECK_SECONDS)
+            nodes = list(self._calling_nodes)
+            seconds = 0.0 if silent_escrows else get_confirmation_seconds(get_time() - started_at)
+            if nodes and self._resources.transport.are_unreachable(nodes, seconds):
+                earlier_reasons = earlier_reasons if silent_escrows else progress.waiting_for
+                silent_escrows = {node.member: "outage" for node in nodes}
+                for escrow in silent_escrows:
+                    outages.record_outage(escrow)
+                if progress.state == "running":
+                    progress.waiting_for = silent_escrows
+                progress.queue_entry.release()
+                self._running_limit.release_slot(slot)
+            elif silent_escrows:
+                if progress.waiting_for is silent_escrows:
+                    progress.waiting_for = {
+                        name: earlier_reasons.get(name, "inputs") for name in silent_escrows
+                    }
+                silent_escrows = {}
+                self._running_limit.hold_slot(slot)
+
+    async def _call_escrows(
+        self, entry: SignedContract, delegation: Delegation | None
+    ) -> ExecutionReply:
         transport, collector, contract = self._resources.transport, self.collector, entry.contract
+        outages = self._router.escrow_outages
         try:
             nodes = await self._rank_escrow_nodes(entry)
         except NotFoundError:  # Also if an escrow leaves the roster during its probe
@@ -461,6 +552,7 @@ class Driver:
                 level_max=level_max,
             )
             self.unanswered_nodes.add(node)
+            self._calling_nodes[node] = None
             try:
                 reply = await call_until_unreachable(
                     transport, node, request, EXECUTION_TIMEOUT_SECONDS
@@ -477,6 +569,9 @@ class Driver:
             except ConsentryError as error:
                 self._retries.record_error(node, error)
                 raise
+            finally:
+                self._calling_nodes.pop(node, None)
+            outages.record_answer(escrow)
             if level_max is not None and reply.offer is not None:
                 self._first_offer = escrow, reply.offer
             self._retries.record_reply(node, reply)
@@ -491,10 +586,17 @@ class Driver:
             _logger.info("no escrow node ran the job: %s", error, extra={"run_id": self.run.run_id})
             escrow = nodes[0].member
             self.progress.unreachable_members[escrow] = None
-            return ExecutionReply(None, (escrow,), self._retries.get_escrow_reason(escrow, error))
+            reason = self._retries.get_escrow_reason(escrow, error)
+            for name in dict.fromkeys(node.member for node in nodes):
+                is_outage = self._retries.get_escrow_reason(name, error) == "outage"
+                if is_outage and name not in self._declined_escrows:
+                    outages.record_outage(name)
+                else:
+                    outages.record_answer(name)
+            return ExecutionReply(None, (escrow,), reason)
         self.progress.unreachable_members.clear()
         if self._placement is None and reply.offer is not None:
-            return await self._execute(entry, delegation)
+            return await self._call_escrows(entry, delegation)
         self.progress.escrow_timings, self._reuse_misses = reply.timings, reply.reuse_misses
         if reply.timings:  # A reply that repeats an earlier job's result has none.
             self._stored_at = asyncio.get_running_loop().time()

@@ -156,7 +156,7 @@ class Gateway:
     async def get_current_status(self, user: User, run_id: str) -> RunStatus:
         """Like `get_status`, with the `fetch_refusal` of a ready run."""
         report = await self._get_report(user, run_id)
-        return (await add_later_refusals(self._resources, [report]))[0]
+        return (await add_later_refusals(self._resources, [report], user.name))[0]
 
     async def _get_report(self, user: User, run_id: str, wait_seconds: float = 0.0) -> RunReport:
         user.require_role("analyst", "officer", "auditor")
@@ -183,7 +183,7 @@ class Gateway:
             includes_all_users=_may_supervise(user),
             includes_received="analyst" in user.roles,
         )
-        statuses = await add_later_refusals(self._resources, page.reports)
+        statuses = await add_later_refusals(self._resources, page.reports, user.name)
         return statuses, unavailable_members, page.cursor
 
     async def cancel(

@@ -12,6 +12,7 @@ from consentry.escrow.messages import Level, Offer, ProbeEscrow, create_probe
 from consentry.model.errors import ConsentryError
 from consentry.model.identity import NodeId
 from consentry.runs.escrow_levels import PROBE_COUNT_MAX, EscrowLevels
+from consentry.runs.escrow_outages import EscrowOutages
 from consentry.runs.routing import ESCROW_AFFINITY
 from consentry.transport.hedging import call_member
 from consentry.transport.interface import Transport
@@ -37,6 +38,7 @@ def rank_escrow_nodes(
 async def place_run(
     resources: PeerResources,
     levels: EscrowLevels,
+    outages: EscrowOutages,
     entry: SignedContract,
     escrows: Sequence[str],
     run_id: str,
@@ -53,14 +55,14 @@ async def place_run(
     probe = create_probe(entry, run_id, may_have_started)
     first, *others = escrows
     digest = zlib.crc32(run_id.encode())
-    offers = {first: first_offer or await _probe_escrow(resources, first, probe)}
+    offers = {first: first_offer or await _probe_escrow(resources, outages, first, probe)}
     start = digest // 2 % max(len(others), 1)
     for name in (others[start:] + others[:start])[: PROBE_COUNT_MAX - 1]:
         level = min(map(_get_level, offers.values()))
         threshold = Level.BUSY if len(offers) == 1 else Level.SATURATED
         if level is Level.HAS_RUN or not (may_have_started or level >= threshold):
             break
-        offers[name] = offer = await _probe_escrow(resources, name, probe)
+        offers[name] = offer = await _probe_escrow(resources, outages, name, probe)
         if offer is not None:
             levels.record_level(name, offer.level)
     # Busy escrows share the runs for which their levels are equal.
@@ -80,8 +82,15 @@ def _get_level(offer: Offer | None) -> int:
     return Level.SATURATED + 1 if offer is None else offer.level
 
 
-async def _probe_escrow(resources: PeerResources, escrow: str, probe: ProbeEscrow) -> Offer | None:
+async def _probe_escrow(
+    resources: PeerResources, outages: EscrowOutages, escrow: str, probe: ProbeEscrow
+) -> Offer | None:
+    if outages.is_unreachable(escrow):  # Each run of a backlog would wait for the timeout.
+        return None
     with suppress(ConsentryError, TimeoutError):
         async with asyncio.timeout(_PROBE_TIMEOUT_SECONDS):
-            return await call_member(resources.transport, escrow, probe, affinity=ESCROW_AFFINITY)
+            offer = await call_member(resources.transport, escrow, probe, affinity=ESCROW_AFFINITY)
+        outages.record_answer(escrow)
+        return offer
+    outages.record_failed_probe(escrow)
     return None

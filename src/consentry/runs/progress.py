@@ -1,6 +1,6 @@
 """What a driver knows of its unfinished run."""
 
-from collections.abc import Iterable
+from collections.abc import Awaitable, Iterable
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -26,6 +26,7 @@ class Progress:
     waiting_for: dict[str, WaitReason]
     queue_entry: QueueEntry
     state: RunState = "pending_approval"
+    is_contract_approved: bool = False  # By every approver, for an earlier run
     # The members whose latest call failed
     unreachable_members: dict[str, None] = field(default_factory=dict)
     events: dict[tuple[str, str | None], RunEvent] = field(default_factory=dict)
@@ -34,13 +35,16 @@ class Progress:
 
     async def wait_for_admission(self) -> None:
         if not self.queue_entry.request_admission():
-            phase, waiting_for = self.stopwatch.phase, self.waiting_for
-            self.stopwatch.enter_phase("admission_queue")
-            if not any(reason in _STALLS for reason in waiting_for.values()):
-                self.waiting_for = {self.environment.member: "queue"}
-            await self.queue_entry.wait_for_admission()
-            self.stopwatch.enter_phase(phase)
-            self.waiting_for = waiting_for
+            await self.wait_in_queue(self.queue_entry.wait_for_admission())
+
+    async def wait_in_queue(self, admission: Awaitable[object]) -> None:
+        phase, waiting_for = self.stopwatch.phase, self.waiting_for
+        self.stopwatch.enter_phase("admission_queue")
+        if not any(reason in _STALLS for reason in waiting_for.values()):
+            self.waiting_for = {self.environment.member: "queue"}
+        await admission
+        self.stopwatch.enter_phase(phase)
+        self.waiting_for = waiting_for
 
     def wait_for_approvals(self, members: Iterable[str]) -> None:
         """Keeps the reason that is known for a member, since it is asked again meanwhile."""

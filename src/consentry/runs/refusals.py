@@ -1,7 +1,8 @@
 """Adds to the status of a ready run why an approver or its escrow would refuse a delivery."""
 
 import asyncio
-from collections.abc import Sequence
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -9,24 +10,32 @@ from consentry.consent.approval.validity import DeliveryPreview, PreviewApproval
 from consentry.consent.contracts import SignedContract
 from consentry.consent.resources.ledger import LedgerResources
 from consentry.consent.resources.peers import PeerResources
-from consentry.escrow.messages import FindEvictions
+from consentry.escrow.messages import CheckRowLimits, FindEvictions
+from consentry.escrow.waits import get_wait_reason
 from consentry.model.encoding import decode
 from consentry.model.errors import ConsentryError, ErrorInfo, RefusalReason, RefusedError
 from consentry.protocol.releasing import check_result_conditions, create_evicted_error
 from consentry.runs.coordination import RunReport
 from consentry.wire.api import PAGE_SIZE_MAX
+from consentry.wire.contract import is_recipient
 from consentry.wire.runs import ResultReference
-from consentry.wire.views import RunStatus
+from consentry.wire.views import RunStatus, WaitReason
 
-# An approver that is slower leaves the status as it is. A fetch still needs its permit.
+# The status names a member that is slower. A fetch still needs its permit.
 _TIMEOUT_SECONDS = 2.0
 
 
 async def add_later_refusals(
-    resources: PeerResources, reports: Sequence[RunReport], *, is_final: bool = False
+    resources: PeerResources,
+    reports: Sequence[RunReport],
+    user: str | None = None,
+    *,
+    is_final: bool = False,
 ) -> list[RunStatus]:
     """Return the status of each report, after one request to each approver and each escrow.
 
+    A ready run without a known refusal has the members that have not confirmed it in
+    `waiting_for`. Only for a recipient `user` does the escrow check a lowered `max_result_rows`.
     With `is_final`, approvers record their refusals, and removed approvers are asked too.
     """
     results: dict[str, dict[int, tuple[str, tuple[str, ...], str]]] = {}  # By approver and index
@@ -51,13 +60,28 @@ async def add_later_refusals(
         for member, items in results.items()
     }
     escrow_requests = {escrow: FindEvictions(tuple(items)) for escrow, items in stored.items()}
-    replies, evictions = await asyncio.gather(
-        resources.poll_members(requests, _TIMEOUT_SECONDS, includes_removed=is_final),
-        resources.poll_members(escrow_requests, _TIMEOUT_SECONDS),
+    (replies, errors), (evictions, escrow_errors) = await asyncio.gather(
+        resources.call_members(requests, _TIMEOUT_SECONDS, includes_removed=is_final),
+        resources.call_members(escrow_requests, _TIMEOUT_SECONDS),
     )
+    waits: defaultdict[int, dict[str, WaitReason]] = defaultdict(dict)
+    for member, error in errors.items():
+        for index in results[member]:
+            waits[index][member] = get_wait_reason(error)
+    for escrow, error in escrow_errors.items():
+        for index in stored[escrow].values():
+            waits[index][escrow] = get_wait_reason(error)
+    # The refusals that apply if the result has too many rows, by index and approver
+    row_refusals: defaultdict[int, dict[str, ErrorInfo]] = defaultdict(dict)
     for member, reply in replies.items():
         for position, index in enumerate(results[member]):
-            refusal = _find_refusal(member, reply.get(position), reports[index].result)
+            preview, reference = reply.get(position), reports[index].result
+            # The row count leaves the escrow only with the result.
+            refusal = _find_refusal(member, preview, reference, row_count=0)
+            if refusal is None and reference and reference.conditions:
+                row_count_max = reference.conditions.max_result_rows
+                if row_refusal := _find_refusal(member, preview, reference, row_count_max):
+                    row_refusals[index][member] = row_refusal
             if refusal is None or refusal.reason is None:
                 continue
             refusal = replace(refusal, member=member)
@@ -71,10 +95,36 @@ async def add_later_refusals(
         for result_id in stored[escrow].keys() & result_ids:
             # As in a fetch, an approver's refusal takes precedence.
             refusals.setdefault(stored[escrow][result_id], create_evicted_error(escrow).to_info())
-    return [
-        replace(item.status, fetch_refusal=refusals.get(index))
-        for index, item in enumerate(reports)
-    ]
+    unchecked = {i: reports[i] for i in row_refusals if i not in refusals and i not in waits}
+    exceeded_members = await _check_row_limits(resources, unchecked, user) if user else {}
+    for index, candidates in row_refusals.items():
+        if index not in exceeded_members:
+            waits[index].update(dict.fromkeys(candidates, "approval"))
+        elif members := [name for name in exceeded_members[index] if name in candidates]:
+            refusals[index] = candidates[members[0]]
+    statuses = [report.status for report in reports]
+    for index, reasons in waits.items():
+        if index not in refusals:
+            status = statuses[index]
+            statuses[index] = replace(status, waiting_for=tuple(reasons), wait_reasons=reasons)
+    return [replace(item, fetch_refusal=refusals.get(index)) for index, item in enumerate(statuses)]
+
+
+async def _check_row_limits(
+    resources: PeerResources, reports: Mapping[int, RunReport], user: str
+) -> dict[int, list[str]]:
+    """Return the approvers whose `max_result_rows` each result exceeds. Omit one if unknown."""
+    indexes: dict[str, dict[str, int]] = {}  # By escrow and result id
+    for index, report in reports.items():
+        if report.result and is_recipient(f"{resources.member}/{user}", report.recipients):
+            indexes.setdefault(report.result.escrow, {})[report.result.result_id] = index
+    requests = {escrow: CheckRowLimits(tuple(items), user) for escrow, items in indexes.items()}
+    return {
+        index: reply[result_id]
+        for escrow, reply in (await resources.poll_members(requests, _TIMEOUT_SECONDS)).items()
+        for result_id, index in indexes[escrow].items()
+        if result_id in reply
+    }
 
 
 async def check_final_refusal(resources: PeerResources, report: RunReport) -> None:
@@ -86,20 +136,28 @@ async def check_final_refusal(resources: PeerResources, report: RunReport) -> No
 
 async def find_contract_refusals(
     resources: PeerResources, entries: Sequence[SignedContract]
-) -> dict[str, DeliveryPreview]:
-    """Return why an approver would refuse each further run, by contract id. A final one wins."""
+) -> tuple[dict[str, DeliveryPreview], dict[str, list[str]]]:
+    """Return why an approver would refuse each further run, and the approvers without an answer.
+
+    Both are by contract id. A final refusal takes precedence.
+    """
     refusals: dict[str, DeliveryPreview] = {}
+    silent_members: dict[str, list[str]] = {}
     for start in range(0, len(entries), PAGE_SIZE_MAX):
         contract_ids: dict[str, list[str]] = {}  # By approver
         for entry in entries[start : start + PAGE_SIZE_MAX]:
             for member in entry.contract.approvers:
                 contract_ids.setdefault(member, []).append(entry.contract_id)
         requests = {member: PreviewApprovals(tuple(ids)) for member, ids in contract_ids.items()}
-        for member, reply in (await resources.poll_members(requests, _TIMEOUT_SECONDS)).items():
+        replies, errors = await resources.call_members(requests, _TIMEOUT_SECONDS)
+        for member in errors:
+            for contract_id in contract_ids[member]:
+                silent_members.setdefault(contract_id, []).append(member)
+        for member, reply in replies.items():
             for contract_id in filter(reply.__contains__, contract_ids[member]):
                 if contract_id not in refusals or refusals[contract_id].is_provisional:
                     refusals[contract_id] = reply[contract_id]
-    return refusals
+    return refusals, silent_members
 
 
 async def lacks_approval_previews(resources: PeerResources, member: str) -> bool:
@@ -117,14 +175,16 @@ def record_refusal(resources: LedgerResources, status: RunStatus, refusal: Error
 
 
 def _find_refusal(
-    member: str, preview: DeliveryPreview | None, result: ResultReference | None
+    member: str,
+    preview: DeliveryPreview | None,
+    result: ResultReference | None,
+    row_count: int | None,
 ) -> ErrorInfo | None:
     if preview is None:
         return None
     if result is not None and result.conditions is not None:
         try:
-            # The row count leaves the escrow only with the result, so a fetch has to check it.
-            check_result_conditions(member, preview.conditions, result.conditions, row_count=0)
+            check_result_conditions(member, preview.conditions, result.conditions, row_count)
         except RefusedError as error:
             return error.to_info()
     return preview.refusal

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from consentry.consent.resources.peers import PeerResources
 from consentry.model.identity import NodeId
 from consentry.runs.escrow_levels import EscrowLevels
+from consentry.runs.escrow_outages import EscrowOutages
 from consentry.runs.unreachable_peers import UnreachablePeerCache
 from consentry.transport.hedging import hedge
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS, Request, ResponseT
@@ -28,6 +29,7 @@ class Router:
         self._loaded_until = 0.0
         self.unreachable_peers = UnreachablePeerCache()
         self.escrow_levels = EscrowLevels()
+        self.escrow_outages = EscrowOutages(resources)
         self._is_rule_approval: dict[str, bool] = {}  # By approver
 
     def report_answer(self, member: str, *, is_rule_approval: bool) -> None:

@@ -140,11 +140,15 @@ class Schedules:
             is_descending=True,
         )
         infos = await gather_or_cancel(map(self._describe, records))
-        refusals = await self._end_refused([i.contract_id for i in infos if i.state == "active"])
+        active_ids = [info.contract_id for info in infos if info.state == "active"]
+        refusals, silent_members = await self._end_refused(active_ids)
         for index, (record, info) in enumerate(zip(records, infos, strict=True)):
             if (preview := refusals.get(info.contract_id)) and preview.refusal:
                 suspended = replace(info, state="suspended", message=preview.refusal.message)
                 infos[index] = suspended if preview.is_provisional else await self._describe(record)
+            elif members := silent_members.get(info.contract_id):
+                message = f"{', '.join(members)} did not confirm that its approval still holds"
+                infos[index] = replace(info, message=message)
         return infos
 
     async def stop_schedule(
@@ -202,17 +206,19 @@ class Schedules:
         if not await self.is_analyst(user, since):
             raise RefusedError(RefusalReason.CANCELLED, self._resources.member, _LOST_ROLE_REFUSAL)
 
-    async def _end_refused(self, contract_ids: Iterable[str]) -> dict[str, DeliveryPreview]:
-        """Ask the approvers, and end each schedule with a final refusal. Return all refusals."""
+    async def _end_refused(
+        self, contract_ids: Iterable[str]
+    ) -> tuple[dict[str, DeliveryPreview], dict[str, list[str]]]:
+        """Call `find_contract_refusals`, and end each schedule with a final refusal."""
         schedules = {key: self._schedules[key] for key in contract_ids if key in self._schedules}
         parents = [schedule.parent for schedule in schedules.values()]
-        refusals = await find_contract_refusals(self._resources, parents)
+        refusals, silent_members = await find_contract_refusals(self._resources, parents)
         await gather_or_cancel(
             self._end_schedule(schedules[contract_id], "refused", preview.refusal.message)
             for contract_id, preview in refusals.items()
             if preview.refusal and not preview.is_provisional
         )
-        return refusals
+        return refusals, silent_members
 
     async def _end_if_revoked(self, schedule: _Schedule, refusals: Iterable[ErrorInfo]) -> None:
         """A revocation may cover only one window: its own contract, or a rule for its values."""

@@ -12,7 +12,7 @@ from consentry.consent.contracts import Contracts
 from consentry.consent.resources.data import EngineResources
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.encoding import decode
-from consentry.model.errors import InvalidRequestError, NotFoundError
+from consentry.model.errors import InvalidRequestError, NotFoundError, UnavailableError
 from consentry.runs.children import register_child
 from consentry.runs.coordination import Coordinator, create_not_recipient_error
 from consentry.transport.hedging import call_member
@@ -79,8 +79,14 @@ class RunSequences:
         except NotFoundError:
             probe = ListContractRuns(request.contract_id, request.user, None, 1, 0.0)
             requests = {member.name: probe for member in resources.environment.roster}
-            for member in await resources.poll_members(requests, _SEARCH_TIMEOUT_SECONDS):
+            replies, errors = await resources.call_members(requests, _SEARCH_TIMEOUT_SECONDS)
+            for member in replies:
                 return member
+            if silent := [name for name, e in errors.items() if isinstance(e, UnavailableError)]:
+                raise UnavailableError(
+                    f"no member that answers has contract {request.contract_id!r}, and "
+                    f"{', '.join(silent)} did not answer"
+                ) from None
             raise
 
     async def _handle_request(self, peer: Peer, request: ListContractRuns) -> RunIds:

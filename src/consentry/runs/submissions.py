@@ -7,11 +7,12 @@ key moves on to the next run id. See journal/late-decisions.md.
 
 import asyncio
 from collections.abc import Awaitable, Callable, Iterator
+from typing import TypeGuard
 
 from msgspec import Struct
 from msgspec.structs import replace
 
-from consentry.consent.contracts import Contracts, SignedContract
+from consentry.consent.contracts import SINGLE_PROPOSAL_SUFFIX, Contracts, SignedContract
 from consentry.consent.resources.data import EngineResources
 from consentry.ledger.intents import Write
 from consentry.ledger.interface import Record
@@ -103,6 +104,9 @@ class Submissions:
             if is_new or (refusal.request_id and refusal.request_id == submission.request_id):
                 await self._discard_proposal(submission, proposal)
                 raise ConsentryError.from_info(refusal.error)
+            if _is_drafted(proposal, submission):  # Its record names this run id, and so is lost.
+                await self._discard_proposal(submission, proposal)
+                proposal = None
         raise ConflictError(
             f"{REFUSAL_COUNT_MAX} submissions with this idempotency key were refused; use a new key"
         )
@@ -111,11 +115,7 @@ class Submissions:
         self, submission: Submission, proposal: SignedContract | RefusedSubmission | None
     ) -> None:
         """A contract that this call has drafted is stored with its vote, even if that has lost."""
-        if (
-            isinstance(proposal, SignedContract)
-            and proposal.contract_id != submission.request_digest
-            and proposal.contract.parent is None
-        ):
+        if _is_drafted(proposal, submission):
             await self._contracts.discard_contract(proposal.contract_id)
 
     def _iter_run_ids(self, submission: Submission) -> Iterator[str]:
@@ -145,8 +145,9 @@ class Submissions:
         write = Write((resources.create_record(key, barrier),), is_barrier=True)
         await submission.outcome.authorize_write(write)
         contract_record = self._contracts.create_record(proposal)
-        if proposal.contract_id != submission.request_digest and proposal.contract.parent is None:
-            contract_record = replace(contract_record, subject=run_id)  # For `select_discarded`
+        if _is_drafted(proposal, submission):
+            subject = run_id + SINGLE_PROPOSAL_SUFFIX  # For `select_discarded`
+            contract_record = replace(contract_record, subject=subject)
         contract_records = [contract_record]
         if proposal.contract.is_parent:  # Its first run
             index = 0 if proposal.contract.schedule else None
@@ -177,6 +178,17 @@ class Submissions:
     def _drive_own_run(self, run: RunRecord) -> None:
         if run.gateway_index == self._resources.environment.node.index:
             self._coordinator.drive_run(run)
+
+
+def _is_drafted(
+    proposal: SignedContract | RefusedSubmission | None, submission: Submission
+) -> TypeGuard[SignedContract]:
+    """Return whether `proposal` is a new contract that lists would show."""
+    return (
+        isinstance(proposal, SignedContract)
+        and proposal.contract_id != submission.request_digest
+        and proposal.contract.parent is None
+    )
 
 
 async def _create_proposal(

@@ -65,6 +65,11 @@ class Trailer(Struct, tag=3):
     nonce: bytes = field(default_factory=_create_nonce)
 
 
+def get_framed_size(message: Struct) -> int:
+    """Return the bytes that `message` takes in a stream."""
+    return _SIZE.size + len(msgspec.msgpack.encode(message))
+
+
 class Failure(Struct, tag=4):
     error: ErrorInfo
     nonce: bytes = field(default_factory=_create_nonce)

@@ -305,6 +305,7 @@ class ReleaseRecord(Struct, frozen=True, kw_only=True, omit_defaults=True):
 class ReleaseClosure(Struct, frozen=True):
     byte_count: int
     is_complete: bool
+    overhead_byte_count: int = 0  # Of segment headers, and the keys of retained outputs
 
 
 class EventRecord(Struct, frozen=True):

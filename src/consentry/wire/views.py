@@ -112,7 +112,8 @@ class RunStatus(Struct, frozen=True, kw_only=True):
     # member than the requester's, it has only a schedule's window.
     parameters: dict[str, Any] = {}
     state: RunState
-    waiting_for: tuple[str, ...] = ()  # Members
+    # Members. Of a ready run: those that have not confirmed that its result can be fetched
+    waiting_for: tuple[str, ...] = ()
     wait_reasons: dict[str, WaitReason] = {}  # For each of `waiting_for`
     reason: RefusalReason | None = None
     member: str | None = None  # The member that refused
@@ -170,7 +171,7 @@ class ScheduleInfo(Struct, frozen=True, kw_only=True):
     every_seconds: int
     window_seconds: int
     state: ScheduleState
-    message: str  # Why it has ended, or is suspended
+    message: str  # Why it has ended or is suspended, or which approvers did not answer
     run_count: int  # The windows that have a run
     latest_run_id: str
     next_window_end: float | None  # In the past while earlier runs delay it

@@ -235,6 +235,9 @@ class OutgoingStream(Protocol):
     def get_byte_count(self, input_index: int) -> int:
         """Return the bytes written for one scan. Final once `send` or `abort` has ended."""
 
+    def get_overhead_byte_count(self, input_index: int) -> int:
+        """Like `get_byte_count`, for the headers of its segments and the keys of its outputs."""
+
     async def run_until_reset(self, preparation: Awaitable[ResultT]) -> ResultT:
         """Cancel `preparation`, and raise `UnavailableError`, if the stream is reset meanwhile."""
 

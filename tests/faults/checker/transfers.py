@@ -12,8 +12,6 @@ REQUEST_BYTES_MAX = 32_000
 _START_DELAY_SECONDS_MAX = 120.0
 _FRAMING_RATIO = 1.02
 _FRAMING_BYTES = {"release": 2048, "join_keys": REQUEST_BYTES_MAX}
-# Of each retained output: its segment's header, its id and key, and its part's id
-_OUTPUT_FRAMING_BYTES = 160
 
 
 def list_unexplained_transfers(history, is_permitted=lambda record, transfer: True):
@@ -25,15 +23,12 @@ def list_unexplained_transfers(history, is_permitted=lambda record, transfer: Tr
         if not streams[_get_stream_id(record)]:
             records[record["details"]["sender"], record["details"]["receiver"]].append(record)
         streams[_get_stream_id(record)].append(record)
-    grants = history.group_entries(
-        history.list_node_events("key_grant"), "sender", "attempt_id", "table"
-    )
     transfers = history.list_entries("transfer")
     candidates = [
         [
             record["key"]
             for record in _list_earlier(records[transfer["sender"], transfer["receiver"]], transfer)
-            if _can_explain(streams[_get_stream_id(record)], transfer, grants)
+            if _can_explain(streams[_get_stream_id(record)], transfer)
             and is_permitted(record, transfer)
         ]
         for transfer in transfers
@@ -72,14 +67,7 @@ def _get_stream_id(record):
     return record["bank"], record["details"].get("stream_id") or record["key"]
 
 
-def _count_output_keys(record, grants):
-    if "retention" not in record["details"]:
-        return 0
-    events = grants.get((record["details"]["sender"], record["attempt_id"], record["table"]), ())
-    return max((event["key_count"] for event in events), default=0)
-
-
-def _can_explain(records, transfer, grants):
+def _can_explain(records, transfer):
     if any(
         record["kind"] != transfer["kind"]
         or record["start"] > transfer["start"]
@@ -91,6 +79,5 @@ def _can_explain(records, transfer, grants):
     if not all(record["details"].get("is_complete") for record in records):
         return True
     byte_count = sum(record["byte_count"] for record in records)
-    key_count = sum(_count_output_keys(record, grants) for record in records)
-    framing_bytes = _FRAMING_BYTES[transfer["kind"]] + key_count * _OUTPUT_FRAMING_BYTES
-    return transfer["byte_count"] <= byte_count * _FRAMING_RATIO + framing_bytes
+    byte_count += sum(record["details"].get("overhead_byte_count", 0) for record in records)
+    return transfer["byte_count"] <= byte_count * _FRAMING_RATIO + _FRAMING_BYTES[transfer["kind"]]

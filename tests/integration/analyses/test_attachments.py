@@ -232,14 +232,28 @@ def create_chain(alliance, table="payments", **fields):
     return first, second, lambda: submit(alliance, sql, {"ids": second}, owners=["bank_02"])
 
 
+def test_retries_of_a_submission_deliver_the_attached_schema_once(create_alliance):
+    alliance = create_alliance(
+        bank_count=3, nodes_per_bank=1, synthetic_row_count=0, policy=create_policy()
+    )
+    for owner in OWNERS:
+        load_payments(alliance, owner, "payments")
+    alliance.kill_node("bank_03", 0)
+    analyst, terms = alliance.connect("bank_01"), TERMS | {"escrows": ["bank_02"]}
+    first = analyst.submit(terms | {"owners": ["bank_02"], "sql": "FROM bank_02.payments"})
+    first.wait()
+    sql = "SELECT count(*) FROM attached.rows JOIN bank_03.payments USING (account_id)"
+    with pytest.raises(TimeoutError, match="catalog of bank_03"):
+        analyst.submit(terms | {"sql": sql}, attachments={"rows": first}, timeout_seconds=5)
+    assert len(list_records(alliance, "bank_02", first, "delivery")) == 1
+
+
 def test_revoking_an_origin_ends_every_derived_result(alliance):
     first, second, submit_third = create_chain(alliance)
     third = submit_third()
     assert third.fetch_result().to_pylist() == [{"total": 30}]
-    # A starved gateway repeats the delivery under a new attempt, which is logged too.
-    deliveries = list_records(alliance, "bank_04", first, "delivery")
-    assert {delivery.details["row_filter"] for delivery in deliveries} == {"false"}
-    assert len({delivery.attempt_id for delivery in deliveries}) == len(deliveries)
+    [delivery] = list_records(alliance, "bank_04", first, "delivery")
+    assert delivery.details["row_filter"] == "false"
     officer = alliance.connect("bank_03", "officer")
     assert officer.get_contract(third.contract_id).state == "approved"
     officer.revoke(contract_id=first.contract_id)

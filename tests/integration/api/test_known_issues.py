@@ -9,7 +9,6 @@ import pytest
 
 import consentry
 import consentry.dbapi
-from consentry.model.errors import NotFoundError
 from tests.support.alliances import TIMEOUT_SECONDS, create_policy
 
 RULE = {**create_policy()["rules"][0], "allow_standing": True}
@@ -76,45 +75,10 @@ def pause_member(alliance, member, seconds_max):
         resume_member()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the check passes row_count=0")
-def test_result_over_a_lowered_row_limit_does_not_read_ready(analyst, set_conditions):
-    run = finish_run(analyst, create_contract())
-    set_conditions(max_result_rows=1)
-    current_state = run.get_status().current_state
-    with pytest.raises(consentry.RefusedError):
-        run.fetch_result(TIMEOUT_SECONDS)
-    assert current_state != "ready"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a silent approver is omitted")
-def test_revoked_result_does_not_read_ready_while_its_owner_is_silent(alliance, analyst):
-    run = finish_run(analyst, create_contract())
-    alliance.connect("bank_02", "officer").revoke(contract_id=run.contract_id)
-    with pause_member(alliance, "bank_02", TIMEOUT_SECONDS):
-        status = run.get_status()
-    assert status.current_state != "ready" or "bank_02" in status.waiting_for
-
-
 def test_fetch_of_a_pending_run_through_one_url_raises_run_pending_error(analyst):
     run = analyst.submit(create_contract(purpose="research"))
     with pytest.raises(consentry.RunPendingError):
         run.fetch_result(timeout_seconds=2)
-
-
-@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="silence counts as a missing contract")
-def test_recipient_iterates_runs_while_the_requester_is_silent(alliance, analyst):
-    contract = create_contract(
-        "SELECT $value AS value, count(*) FROM bank_01.events",
-        owners=["bank_01"],
-        recipients=["bank_01", "bank_02"],
-        parameters={"value": 1},
-        run_parameters={"value": {"min": 0}},
-    )
-    alliance.connect("bank_01", "admin").load_table("events", pyarrow.table({"id": [1]}))
-    run = finish_run(analyst, contract)
-    with pause_member(alliance, "bank_01", 30):
-        runs = alliance.connect("bank_02").iter_runs(run.contract_id, None, TIMEOUT_SECONDS)
-        assert next(runs).run_id == run.run_id
 
 
 def test_driver_timeout_covers_the_submission(alliance):

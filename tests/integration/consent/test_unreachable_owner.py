@@ -85,3 +85,14 @@ def test_run_ignores_a_subject_that_an_unreachable_owner_has_removed(create_alli
     with suppress(RefusedError):
         rows = run.fetch_result(TIMEOUT_SECONDS).to_pylist()
     assert rows == [{"n": 9}]
+
+
+@pytest.mark.parametrize("fault", ["kill_node", "pause_node"])
+def test_submission_without_a_catalog_names_the_owner(create_alliance, fault):
+    alliance = create_alliance(bank_count=3, nodes_per_bank=1, synthetic_row_count=0)
+    getattr(alliance, fault)("bank_02", 0)
+    contract = create_contract(owners=["bank_02"], escrows=["bank_03"], parameters={})
+    with pytest.raises(TimeoutError, match="catalog of bank_02"):
+        alliance.connect("bank_01").submit(
+            contract | {"sql": "SELECT amount FROM bank_02.fees"}, timeout_seconds=8
+        )

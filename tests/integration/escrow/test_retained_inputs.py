@@ -138,6 +138,7 @@ def test_later_runs_receive_only_the_parts_that_the_escrow_lacks(table):
     (release,) = table.releases
     assert release.columns == ("id", "reference")
     assert release.details["retention"]["reused_columns"] == ["id", "reference"]
+    assert release.details["overhead_byte_count"] > 32  # At least one output's key
     assert table.run_query("reference, note") > 1.5 * cold_bytes
 
     table.append_rows(OWNER, ROW_COUNT // 10)

@@ -3,18 +3,11 @@
 import asyncio
 
 import pytest
-from msgspec.structs import replace
 
-from consentry.model.errors import OverloadedError
-from consentry.runs import coordination
 from consentry.wire.contract import ReuseDraft
 from tests.simulation.alliance.test_escrow_limits import list_step_ids
-from tests.simulation.alliance.test_late_requests import get_error
-from tests.simulation.alliance.test_limits import submit_burst
 from tests.support.simulator.alliance.engine import FakeWorkspace
 from tests.support.simulator.alliance.scenarios import start_workload
-from tests.support.simulator.alliance.users import ANALYST
-from tests.support.simulator.alliance.workload import ESCROW, REQUESTER
 from tests.support.simulator.runner import run_simulation
 
 
@@ -34,21 +27,3 @@ def test_concurrent_long_runs_save_their_step_once(monkeypatch):
 
     monkeypatch.setattr(FakeWorkspace, "compute", compute_slowly)
     assert run_simulation(count_steps()) == 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one analyst could block the others")
-def test_limit_of_running_analyses_applies_to_every_analyst(monkeypatch):
-    async def submit_beyond_limit():
-        async with start_workload(0) as workload:
-            [gateway], [escrow] = map(workload.world.list_machines, (REQUESTER, ESCROW))
-            escrow.pause()
-            await submit_burst(workload, gateway, 4)
-            await asyncio.sleep(20)
-            colleague = replace(ANALYST, name="colleague")
-            call = gateway.services.gateway.submit(colleague, workload.create_draft(), "key")
-            error = await get_error(gateway.process.create_task(call))
-            escrow.resume()
-            return error
-
-    monkeypatch.setattr(coordination, "RUNNING_COUNT_MAX", 4)
-    assert isinstance(run_simulation(submit_beyond_limit()), OverloadedError)

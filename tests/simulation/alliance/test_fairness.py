@@ -14,6 +14,7 @@ from consentry.runs import coordination
 from consentry.runtime.priority import get_current_requester
 from consentry.wire.contract import ReuseDraft
 from tests.simulation.alliance.test_download_resets import read_result
+from tests.simulation.alliance.test_escrow_outages import block_computations
 from tests.simulation.alliance.test_limits import submit_burst
 from tests.simulation.alliance.test_retries import list_wait_reasons, poll_statuses
 from tests.support.simulator.alliance.engine import FakeWorkspace
@@ -53,15 +54,16 @@ def test_run_does_not_wait_for_an_endless_run_that_saves_its_step(saves_step, mo
 def test_one_analyst_at_the_running_limit_does_not_block_a_colleague(monkeypatch):
     async def run_scenario():
         async with start_workload(0) as workload:
-            [gateway], [escrow] = map(workload.world.list_machines, (REQUESTER, ESCROW))
-            escrow.pause()
-            assert await submit_burst(workload, gateway, 4) == 4
-            await asyncio.sleep(20)
-            assert await submit_burst(workload, gateway, 1) == 0
-            colleague = replace(ANALYST, name="colleague")
-            call = gateway.services.gateway.submit(colleague, workload.create_draft(), "key")
-            assert (await gateway.process.create_task(call)).requester.endswith("colleague")
-            escrow.resume()
+            [gateway] = workload.world.list_machines(REQUESTER)
+            with block_computations(monkeypatch):
+                assert await submit_burst(workload, gateway, 4) == 4
+                await asyncio.sleep(20)
+                assert await submit_burst(workload, gateway, 1) == 0
+                colleague = replace(ANALYST, name="colleague")
+                call = gateway.services.gateway.submit(colleague, workload.create_draft(), "key")
+                run_id = (await gateway.process.create_task(call)).run_id
+                call = gateway.services.gateway.get_status(colleague, run_id, 10.0)
+                assert (await gateway.process.create_task(call)).waiting_for == (ESCROW,)
 
     monkeypatch.setattr(coordination, "RUNNING_COUNT_MAX", 4)
     run_simulation(run_scenario())

@@ -289,20 +289,7 @@ def test_losing_submission_leaves_no_contract_although_its_node_fails():
     run_simulation(run_scenario())
 
 
-@pytest.mark.parametrize(
-    "has_node_failure",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="only the drafting node discards a contract that loses to a refusal",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_node_failure", [False, True])
 def test_submission_that_loses_to_a_refusal_leaves_no_contract(monkeypatch, has_node_failure):
     if has_node_failure:
         failure = mock.AsyncMock(side_effect=UnavailableError("the node has failed"))
@@ -330,3 +317,25 @@ def test_submission_that_loses_to_a_refusal_leaves_no_contract(monkeypatch, has_
             return await second.process.create_task(second.services.listing.list_contracts(OFFICER))
 
     assert [info.state for info in run_simulation(run_scenario())] == []
+
+
+def test_submission_that_loses_to_the_refusal_of_another_request_lists_its_contract_once():
+    async def run_scenario():
+        async with start_workload(0, [REQUESTER]) as workload:
+            first, _, last = workload.world.list_machines(REQUESTER)
+            submissions = last.services.gateway._submissions
+            decide_run = submissions._decide_run
+
+            async def decide_after_a_refusal(submission, run_id, proposal, seconds):
+                submissions._decide_run = decide_run
+                refusal = RefusedSubmission("other", NotFoundError("unknown table").to_info())
+                await decide_run(submission, run_id, refusal, seconds)
+                return await decide_run(submission, run_id, proposal, seconds)
+
+            submissions._decide_run = decide_after_a_refusal
+            call = last.services.gateway.submit(ANALYST, workload.create_draft(), "key", "id")
+            status = await last.process.create_task(call)
+            listed = await first.process.create_task(first.services.listing.list_contracts(OFFICER))
+            assert [info.contract_id for info in listed] == [status.contract_id]
+
+    run_simulation(run_scenario())

@@ -12,12 +12,9 @@ from consentry.node import webhook_sender
 from tests.support.simulator.runner import run_simulation
 
 RETRY_DELAY_SECONDS_MAX = 60  # docs/http-api.md
-RATE_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A silent receiver gets only one retry per 2 s"
-)
 
 
-@pytest.mark.parametrize("notification_count", [5, pytest.param(60, marks=RATE_XFAIL)])
+@pytest.mark.parametrize("notification_count", [5, 60, 120])
 def test_timed_out_notification_is_retried_within_60_seconds(notification_count, monkeypatch):
     failure_times, retry_delays, tasks = {}, [], []
 

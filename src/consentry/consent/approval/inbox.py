@@ -20,7 +20,7 @@ from consentry.wire.records import ReviewRecord, ReviewSummary, get_sequence_key
 from consentry.wire.views import PendingField, PendingGroup
 
 _REVIEWS_PER_STEP = 500  # Between two yields to the event loop
-# Each replica would send all its open reviews. A longer inbox may lack the latest for a moment.
+# Each replica would send all its open reviews. For a longer inbox, the local one catches up.
 _MAJORITY_READ_COUNT_MAX = 1000
 _CACHED_REVIEW_COUNT = 20_000  # About 30 MB
 
@@ -47,12 +47,16 @@ def _decode_review(record: Record) -> tuple[float, ReviewSummary | None, tuple[s
     return review.expires_at, review.summary, (decision_key, *revocation_keys)
 
 
+async def _needs_majority_read(ledger: Ledger, group: str) -> bool:
+    """Return False if `group` is long, and the local replica now has each acknowledged record."""
+    return ledger.count_open_local(group) <= _MAJORITY_READ_COUNT_MAX or not await ledger.catch_up()
+
+
 async def iter_review_pages(
     ledger: Ledger, group: str = REVIEW_GROUP
 ) -> AsyncIterator[list[Record]]:
     """Yield all open reviews, without blocking the event loop of any node."""
-    is_short = ledger.count_open_local(group) <= _MAJORITY_READ_COUNT_MAX
-    if is_short or not await ledger.catch_up():
+    if await _needs_majority_read(ledger, group):
         yield await ledger.list_open(group)
     else:
         async for page in ledger.iter_open_local(group):
@@ -72,7 +76,7 @@ class Inbox:
         ledger, now = self._resources.ledger, self._resources.environment.get_time()
         await self._reviews.ensure_loaded()
         open_ids: set[str] | None = None  # By a majority, since the local replica may lack closures
-        if ledger.count_open_local(REVIEW_GROUP) <= _MAJORITY_READ_COUNT_MAX:
+        if await _needs_majority_read(ledger, REVIEW_GROUP):
             open_ids = set()
             for record in await ledger.list_open(REVIEW_GROUP):
                 self._reviews.add_review(record)

@@ -54,7 +54,7 @@ class DeliveryPreview(Struct, frozen=True):
 
 
 class PreviewDeliveries(Request[dict[int, DeliveryPreview]], frozen=True):
-    """Gateway to approver. The reply is by index in `results`, and may omit a result."""
+    """Gateway or escrow to approver. The reply is by index in `results`, and may omit a result."""
 
     tag = "PreviewDeliveries"
     # The contract id, the origin ids and the escrow of each result
@@ -76,6 +76,12 @@ class PreviewApprovals(Request[dict[str, DeliveryPreview]], frozen=True):
     def get_concurrency_limit(self) -> ConcurrencyLimit | None:
         is_page = len(self.contract_ids) > 1
         return ConcurrencyLimit("previews of listed schedules", 16) if is_page else None
+
+
+def _may_read_row_limit(
+    peer: Peer, request: PreviewDeliveries, contract: Contract, escrow: str
+) -> bool:
+    return peer.member == escrow and escrow in contract.escrows and not request.is_final
 
 
 def list_usable_escrows(approvals: Iterable[DecisionRecord]) -> set[str]:
@@ -266,7 +272,8 @@ class Validity:
                     previews[index] = DeliveryPreview(create_void_error(member).to_info())
                 continue
             contract = (await self._contracts.get_contract(result_contract_id)).contract
-            if peer.member not in (contract.requester, *contract.recipient_members):
+            is_party = peer.member in (contract.requester, *contract.recipient_members)
+            if not is_party and not _may_read_row_limit(peer, request, contract, escrow):
                 continue
             conditions, is_provisional, is_revoked = Conditions(), False, False
             try:
@@ -292,6 +299,10 @@ class Validity:
             except RefusedError as error:
                 if not is_revoked:  # Only a final revocation takes precedence over the expiry.
                     previews[index] = DeliveryPreview(error.to_info())
+            # The escrow learns only the row limit, which the permit of a fetch would have too.
+            if not is_party and previews.pop(index).refusal is None:
+                row_limit = Conditions(max_result_rows=conditions.max_result_rows)
+                previews[index] = DeliveryPreview(conditions=row_limit)
             await asyncio.sleep(0)  # Local reads do not yield to the event loop
         return previews
 

@@ -52,6 +52,8 @@ def create_audit_record(record: Record, closure: Record | None) -> AuditRecord:
         outcome = decode(closure.value, ReleaseClosure)
         fields["byte_count"] = outcome.byte_count
         fields["details"] |= {"is_complete": outcome.is_complete, "closed_at": closure.time}
+        if outcome.overhead_byte_count:
+            fields["details"]["overhead_byte_count"] = outcome.overhead_byte_count
     return AuditRecord(time=record.time, key=record.key, **fields)
 
 

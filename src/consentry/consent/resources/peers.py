@@ -78,21 +78,44 @@ class PeerResources(LedgerResources):
         includes_removed: bool = False,
     ) -> dict[str, ResponseT]:
         """Send each member its request, and return the replies of those that answer in time."""
+        replies, _ = await self.call_members(
+            requests, timeout_seconds, includes_removed=includes_removed
+        )
+        return replies
+
+    async def call_members(
+        self,
+        requests: Mapping[str, Request[ResponseT]],
+        timeout_seconds: float,
+        *,
+        includes_removed: bool = False,
+    ) -> tuple[dict[str, ResponseT], dict[str, ConsentryError]]:
+        """Like `poll_members`, with each other member's error. Silence is `UnavailableError`."""
         replies: dict[str, ResponseT] = {}
+        errors: dict[str, ConsentryError] = {}
 
         async def poll_member(member: str) -> None:
             call = partial(
                 self.call_known_member, member, requests[member], DEFAULT_TIMEOUT_SECONDS
             )
-            with suppress(ConsentryError, TimeoutError):
+            try:
                 async with asyncio.timeout(timeout_seconds):
                     replies[member] = await retry_while_overloaded(
                         self.environment.random, call, timeout_seconds
                     )
+            except ConsentryError as error:
+                errors[member] = error
+            except TimeoutError:
+                errors[member] = UnavailableError(f"{member} did not answer")
 
-        await gather_or_cancel(
-            poll_member(name)
-            for name in requests
-            if includes_removed or name in self.environment.roster
+        members = []
+        for name in requests:
+            if includes_removed or name in self.environment.roster:
+                members.append(name)
+            else:
+                errors[name] = UnavailableError(f"{name} is not in the roster of {self.member}")
+        await gather_or_cancel(map(poll_member, members))
+        return (
+            {member: replies[member] for member in requests if member in replies},
+            {member: errors[member] for member in requests if member in errors},
         )
-        return {member: replies[member] for member in requests if member in replies}

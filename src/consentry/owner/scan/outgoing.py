@@ -27,6 +27,7 @@ from consentry.owner.scan.transfer import Link, LinkWriter, Transfer
 from consentry.owner.slow_streams import SlowStreamChecker
 from consentry.runtime.priority import Priority
 from consentry.runtime.tasks import wait_for_first
+from consentry.streams.protocol import SegmentHeader, get_framed_size
 from consentry.streams.sockets import (
     STALL_TIMEOUT_SECONDS,
     configure_socket,
@@ -71,13 +72,19 @@ class Stream:
         self._connection = connection
         self._worker = worker
         self._byte_counts: Counter[int] = Counter()
+        self._overhead_counts: Counter[int] = Counter()
         self._has_one_release = False
         self._answer: asyncio.Task[None] | None = None
         # Completes with whether the connection can carry another stream.
         self.finished: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
 
     def get_byte_count(self, input_index: int) -> int:
-        counts = self._byte_counts
+        return self._get_count(self._byte_counts, input_index)
+
+    def get_overhead_byte_count(self, input_index: int) -> int:
+        return self._get_count(self._overhead_counts, input_index)
+
+    def _get_count(self, counts: Counter[int], input_index: int) -> int:
         return counts.total() if self._has_one_release else counts[input_index]
 
     async def run_until_reset(self, preparation: Awaitable[ResultT]) -> ResultT:
@@ -168,6 +175,8 @@ class Stream:
             with contextlib.suppress(UnavailableError):
                 await self._end_stream("streams.sender:send_error", reported.to_info())
             raise
+        for item in keys:
+            self._overhead_counts[item.scan_index] += get_framed_size(item)
         await self._end_stream("streams.sender:send_trailer", (), keys)
 
     def _write_batch(self, items: Sequence[OutgoingSegment], rank: float) -> asyncio.Future[None]:
@@ -176,6 +185,8 @@ class Stream:
         # Counted before they are written, so after a reset the count is an upper bound.
         for item in items:
             self._byte_counts[item.input_index] += item.segment.byte_count
+            header = SegmentHeader(item.input_index, item.segment)
+            self._overhead_counts[item.input_index] += get_framed_size(header)
         arguments = (self._connection.index, items, rank)
         return self._worker.call("streams.sender:send_segments", arguments, None)
 

@@ -100,6 +100,9 @@ class Stream:
     def get_byte_count(self, input_index):
         return self.byte_count
 
+    def get_overhead_byte_count(self, input_index):
+        return 0
+
     async def run_until_reset(self, preparation):
         return await preparation  # A simulated one always ends soon.
 
