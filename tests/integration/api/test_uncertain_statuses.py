@@ -154,3 +154,9 @@ def test_contract_is_missing_only_if_every_member_has_answered(alliance, analyst
         next(analyst.iter_runs("0" * 64, None, 5))
     with pytest.raises(NotFoundError):
         next(analyst.iter_runs("0" * 64, None, TIMEOUT_SECONDS))
+
+
+def test_explanation_names_the_escrow_that_was_not_asked_for_saved_steps(alliance, analyst):
+    assert "did not answer" not in " ".join(analyst.explain(create_contract()).summary)
+    with pause_member(alliance, "bank_03", TIMEOUT_SECONDS):
+        assert "bank_03 did not answer" in analyst.explain(create_contract()).summary[-1]

@@ -4,8 +4,9 @@ import asyncio
 
 import pytest
 
+from tests.simulation.alliance.test_escrow_outages import submit_runs
 from tests.simulation.alliance.test_escrow_work import finish_run
-from tests.simulation.alliance.test_known_issues import list_links, submit_runs
+from tests.simulation.alliance.test_long_inbox import list_links
 from tests.simulation.alliance.test_stages import wait_until
 from tests.support.simulator.alliance.engine import FakeWorkspace
 from tests.support.simulator.alliance.scenarios import SCOPE, start_workload

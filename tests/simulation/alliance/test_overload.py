@@ -14,8 +14,8 @@ from consentry.escrow.stages.session import Session
 from consentry.escrow.stages.shuffle_blocks import ShuffleBlockStore
 from consentry.model.errors import OverloadedError
 from consentry.runtime import priority
+from tests.simulation.alliance.test_escrow_outages import submit_runs
 from tests.simulation.alliance.test_escrow_work import finish_run, slow_computations
-from tests.simulation.alliance.test_known_issues import submit_runs
 from tests.simulation.alliance.test_stages import slow_tasks, wait_until
 from tests.support.simulator.alliance.scenarios import start_workload
 from tests.support.simulator.alliance.streams import Stream

@@ -1,41 +1,18 @@
-"""Expected failures: limits that block other work, and false statuses."""
+"""An inbox that is too long for a majority's read still has every acknowledged review."""
 
 import asyncio
-from dataclasses import replace
-
-import pytest
 
 from consentry.consent.approval import inbox
+from tests.simulation.alliance.test_escrow_outages import RESEARCH_POLICY, submit_runs
 from tests.support.simulator.alliance.scenarios import start_workload
-from tests.support.simulator.alliance.users import OFFICER, Analyst
-from tests.support.simulator.alliance.workload import INITIAL_POLICY, OWNERS, REQUESTER
+from tests.support.simulator.alliance.users import OFFICER
+from tests.support.simulator.alliance.workload import OWNERS, REQUESTER
 from tests.support.simulator.runner import run_simulation
-
-RESEARCH_POLICY = replace(INITIAL_POLICY, purposes=(*INITIAL_POLICY.purposes, "research"))
-
-
-def expect_failure(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-def run_scenario(coroutine):
-    """A `Violation` is an `AssertionError` too, which the marks must not hide."""
-    try:
-        return run_simulation(coroutine)
-    except AssertionError as error:
-        pytest.fail(f"the scenario failed: {error!r}")
 
 
 def list_links(machine):
     links = {(machine.node, node) for node in machine.world.machines if node != machine.node}
     return links | {link[::-1] for link in links}
-
-
-async def submit_runs(workload, run_count, **fields):
-    analysts = [Analyst(workload.world, REQUESTER) for _ in range(run_count)]
-    for analyst in analysts:
-        await analyst.submit(workload.create_draft(**fields))
-    return analysts
 
 
 def test_long_inbox_lists_a_contract_that_the_node_has_missed(monkeypatch):
@@ -54,4 +31,4 @@ def test_long_inbox_lists_a_contract_that_the_node_has_missed(monkeypatch):
             return len(await lagging.process.create_task(call))
 
     monkeypatch.setattr(inbox, "_MAJORITY_READ_COUNT_MAX", 1)
-    assert run_scenario(count_pending_contracts()) == 3
+    assert run_simulation(count_pending_contracts()) == 3
