@@ -8,6 +8,8 @@
   logs a release that the others refuse, so the bound applies only if the closing record shows bytes. The hour remains for the others, and as a cap if the trail has a
   record from the far future. An acknowledgment of 0.6.0 has only its time: it allows the hour, or five minutes if the member never had a second node.
 - **Cost:** One more ledger read per revocation, concurrent with the closing of its permits and with its witness. The acknowledgment has 26 more bytes.
+  In three alternating runs of 150 revocations at three nodes on a busy machine, the median was 31, 30 and 29 ms before, and 36, 29 and 35 ms after.
+  The nodes' CPU time per revocation rose by 0.4 to 1.4 ms, from 25 to 28 ms.
 - **Test:** `tests/unit/audit/test_release_order.py`, `tests/simulation/alliance/test_audit_order.py`
 - **Failed attempts:** None. Rejected: a tolerance of zero fails an intact export for good after a clock is set back. The order of a replica's log is not causal
   with several nodes, and the archive drops it. Dating the acknowledgment after the latest release would falsify its time.

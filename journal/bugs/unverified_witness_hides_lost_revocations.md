@@ -13,7 +13,8 @@
   revoke scopes at a cold start, which officers must reinstate. A thief can cause one needless hold, which a test used to forbid. With a colluding
   member, whom the hold names, it can cause more until that member is removed. A witness keeps its size.
 - **Limit:** A witness that 0.6.0 created with a key that no member's document lists any more equals a peer's forgery, so it only restores the listed scopes.
-- **Test:** `tests/simulation/membership/test_unverified_witnesses.py`
+- **Test:** `tests/simulation/membership/test_unverified_witnesses.py`. On real nodes, a rollback past a contract's revocation, followed by `revoke-node` of
+  its signer, started no hold before the fix and one after it.
 - **Rejected options:** None was built.
 
   | Option | Why not |

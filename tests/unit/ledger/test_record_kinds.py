@@ -21,6 +21,7 @@ EXEMPT_KINDS = {
     "one per start of a node": "boot generation history complete cold_start witness_answer",
     "one per recovery, hold or lost file": """
         hold hold_end void waiver lost peer_hold older_attempts_closed acknowledged_after_hold
+        witness_hold
     """,
     "one per escrow and day": "escrow_use retention_use",
     "one per hour": "tick",
