@@ -31,9 +31,16 @@ from consentry.policy.parameter_readings import (
     iter_number_readings,
     iter_possible_readings,
     iter_readings,
+    iter_typed_readings,
     reads_parameters,
 )
-from consentry.policy.variables import RULE_DIALECT, VARIABLES, get_column_uses, respell_parameters
+from consentry.policy.variables import (
+    RULE_DIALECT,
+    VARIABLES,
+    convert_decimals,
+    get_column_uses,
+    respell_parameters,
+)
 from consentry.wire.contract import Conditions, Contract, GroupSizeWaiver
 from consentry.wire.views import DecisionAction
 
@@ -428,9 +435,20 @@ class _Matcher:
         return True
 
     def _evaluate_reading(self, expression: str, parameters: dict[str, Any]) -> bool:
+        values = {name: convert_decimals(value) for name, value in parameters.items()}
         return RULE_DIALECT.evaluate_expression(
-            expression, lambda name: parameters if name == _PARAMETERS else self._get_variable(name)
+            expression, lambda name: values if name == _PARAMETERS else self._get_variable(name)
         )
+
+    def _may_differ(self, expression: str, written: dict[str, Any], *, is_match: bool) -> bool:
+        """Return whether a value that the SQL may read for `written` changes `is_match`."""
+        computation = self._contract.computation
+        for reading in iter_typed_readings(written, expression, computation):
+            with suppress(EvaluationError):  # The rule needs another type than this reading has.
+                if self._evaluate_reading(expression, reading) != is_match:
+                    return True
+        readings = iter_possible_readings(written, expression, computation)
+        return any(self._evaluate_reading(expression, item) != is_match for item in readings)
 
     def _matches_converted(self, expression: str) -> bool:
         """Return whether `expression`, which fails on the written values, holds for a reading."""
@@ -462,11 +480,11 @@ class _Matcher:
             self.ambiguous_names = [f"${name}" for name in names]
             return True
         with suppress(EvaluationError):
-            readings = iter_possible_readings(written, expression, self._contract.computation)
-            if all(evaluate_with(reading) == is_match for reading in readings):
+            if not self._may_differ(expression, written, is_match=is_match):
                 return is_match
         self.is_unknown = not is_match
-        self.ambiguous_names = [f"${name}" for name in written if name in expression]
+        names = [name for name in written if name in expression] or list(written)
+        self.ambiguous_names = [f"${name}" for name in names]
         return True
 
     def _get_variable(self, name: str) -> Any:

@@ -4,16 +4,15 @@ A rule approves only if it matches each of them, and rejects if it matches any.
 """
 
 import re
-import uuid
 from collections.abc import Collection, Iterator
-from contextlib import suppress
-from decimal import ROUND_HALF_EVEN, ROUND_HALF_UP, Context, Decimal, InvalidOperation
+from decimal import ROUND_HALF_EVEN, ROUND_HALF_UP, Decimal
 from itertools import islice, product
 from math import prod
 from typing import Any
 
 from consentry.ir.plan import PlanRequest
 from consentry.model.errors import InvalidRequestError
+from consentry.policy.comparisons import get_compared_operand
 from consentry.policy.compound_readings import list_possible_values
 from consentry.policy.expressions import (
     STRING_LITERAL_PATTERN,
@@ -23,11 +22,17 @@ from consentry.policy.expressions import (
 from consentry.policy.parameter_uses import is_used_as_list, list_cast_scales
 from consentry.policy.syntax import Node
 from consentry.policy.time_readings import list_time_readings
+from consentry.policy.typed_readings import (
+    BOOLEAN_TEXTS,
+    list_typed_readings,
+    parse_number,
+    round_number,
+    to_cel_number,
+)
 from consentry.policy.variables import RULE_DIALECT
 
 _READING_COUNT_MAX = 256
 _ROUNDING_MODES = (ROUND_HALF_EVEN, ROUND_HALF_UP)  # Which one applies depends on the source type
-_ROUNDING_CONTEXT = Context(prec=39)
 _TIME_TEXT = re.compile(r"\d{1,2}(:\d{1,2}){1,2}(?!\d)", re.ASCII)
 _NUMBER_LITERAL = re.compile(r"(?<![\w.])-?\d+(?:\.\d+)?(?:[eE][-+]?\d+)?")
 _TOKEN = re.compile(rf"{STRING_LITERAL_PATTERN}|&&|\|\||\w+(?:\s*\()?|.", re.DOTALL)
@@ -36,7 +41,11 @@ _SIZE_TEST = re.compile(r"\bsize\s*\([\w.\s]*\)\s*[<>=!]=?\s*\d+(?![\w.])")
 # A whole term that gives an optional parameter a default. Its groups are the two branches.
 _BRANCH = r"((?:[^()?:]|\((?:[^()]|\([^()]*\))*\))*)"
 _PRESENCE_TEST = re.compile(rf"[&|(!\s]*has\([\w.\s]*\)\s*\?{_BRANCH}:{_BRANCH}[)\s]*")
-_BOOLEAN_TEXTS = {"true": ("true", "t", "yes", "y", "1"), "false": ("false", "f", "no", "n", "0")}
+# Any use of the map but the selection of one name, or a test for one
+_WHOLE_MAP = re.compile(
+    rf"(?<!in contract\.)\bparameters\b"
+    rf"(?!\s*(?:\.\s*\w+\b(?!\s*\()|\[\s*{STRING_LITERAL_PATTERN}\s*\]))"
+)
 
 
 def iter_readings(parameters: dict[str, Any], expression: str) -> Iterator[dict[str, Any]]:
@@ -75,6 +84,22 @@ def iter_possible_readings(
             for scale, mode in product(list_cast_scales(computation, name), _ROUNDING_MODES):
                 if (rounded := _round_value(value, scale, mode)) not in values[name]:
                     values[name].append(rounded)
+    yield from _iter_combinations(values)
+
+
+def iter_typed_readings(
+    parameters: dict[str, Any], expression: str, computation: PlanRequest
+) -> Iterator[dict[str, Any]]:
+    """Yield `parameters` with some converted to a type that `expression` compares them with."""
+    values = {}
+    for name, value in parameters.items():
+        compared = get_compared_operand(expression, name)
+        values[name] = [value, *list_typed_readings(value, compared, computation, name)]
+    yield from _iter_combinations(values)
+
+
+def _iter_combinations(values: dict[str, list[Any]]) -> Iterator[dict[str, Any]]:
+    """Yield each combination of `values` except the first, which has the written ones."""
     if prod(map(len, values.values())) > _READING_COUNT_MAX:
         raise EvaluationError(f"its parameters have over {_READING_COUNT_MAX} possible readings")
     for reading in islice(product(*values.values()), 1, None):
@@ -117,32 +142,31 @@ def _convert_to_number(value: Any) -> Any:
         return list(map(_convert_to_number, value))
     if isinstance(value, bool):
         return int(value)
-    if not isinstance(value, str) or (number := _parse_number(value.strip())) is None:
+    if not isinstance(value, str) or (number := parse_number(value.strip())) is None:
         return value
-    return int(number) if number.copy_abs() < 2**63 and number == int(number) else float(number)
+    return to_cel_number(number)
 
 
 def _round_value(value: Any, scale: int, mode: str) -> Any:
     if isinstance(value, list):
         return [_round_value(item, scale, mode) for item in value]
-    if not isinstance(value, float | str) or (number := _parse_number(str(value))) is None:
+    if not isinstance(value, float | str | Decimal) or (number := parse_number(str(value))) is None:
         return value
-    with suppress(InvalidOperation):  # It has too many digits, so the cast fails too
-        rounded = number.quantize(Decimal(1).scaleb(-scale), mode, _ROUNDING_CONTEXT)
-        if rounded != number:
-            return float(rounded) if scale else int(rounded)
+    if (rounded := round_number(number, scale, mode)) != number:
+        return float(rounded) if scale else int(rounded)
     return value
 
 
 def _select_terms(terms: list[str], name: str) -> str:
-    selected = filter(re.compile(rf"parameters\W+{re.escape(name)}\b").search, terms)
+    selection = re.compile(rf"parameters\W+{re.escape(name)}\b")
+    selected = (term for term in terms if selection.search(term) or _WHOLE_MAP.search(term))
     return " ".join(map(_remove_uncompared_literals, selected))
 
 
 def _remove_uncompared_literals(term: str) -> str:
     """Remove the Boolean branches that are the result of `term`, and each bound of a `size`."""
     if match := _PRESENCE_TEST.fullmatch(term):
-        term = ":".join(item for item in match.groups() if item.strip() not in _BOOLEAN_TEXTS)
+        term = ":".join(item for item in match.groups() if item.strip() not in BOOLEAN_TEXTS)
     return _SIZE_TEST.sub("", term)
 
 
@@ -171,10 +195,10 @@ def _index_literals(expression: str) -> dict[Decimal | str, Any]:
     literals: dict[Decimal | str, Any] = {
         number: literal
         for literal in (*numbers, *list_string_literals(expression))
-        if (number := _parse_number(str(literal))) is not None
+        if (number := parse_number(str(literal))) is not None
     }
     for word in re.findall(r"\b(?:true|false)\b", code):
-        literals |= dict.fromkeys(_BOOLEAN_TEXTS[word], word == "true")
+        literals |= dict.fromkeys(BOOLEAN_TEXTS[word], word == "true")
     return literals | {repr(text): text for text in list_string_literals(expression)}
 
 
@@ -190,15 +214,5 @@ def _convert_value(
     text = str(value).strip()
     if match := _TIME_TEXT.match(text):
         return ":".join(part.zfill(2) for part in match[0].split(":")) + text[match.end() :]
-    number = Decimal(value) if isinstance(value, bool) else _parse_number(text)
+    number = Decimal(value) if isinstance(value, bool) else parse_number(text)
     return literals[number] if number in literals else literals.get(text.lower(), value)
-
-
-def _parse_number(text: str) -> Decimal | None:
-    with suppress(ValueError):
-        return Decimal(int(text, 0))  # DuckDB reads 0x2A and 0b101010 too
-    with suppress(InvalidOperation):
-        return number if (number := Decimal(text)).is_finite() else None
-    with suppress(ValueError):
-        return Decimal(uuid.UUID(text).int)
-    return None

@@ -3,6 +3,7 @@
 The library exposes the tree only as a serialized `cel.expr.CheckedExpr` protocol buffer.
 """
 
+import struct
 from collections import defaultdict
 from dataclasses import dataclass
 from typing import Literal
@@ -14,7 +15,8 @@ _VARINT, _FIXED_64, _LENGTH_DELIMITED = 0, 1, 2
 class Node:
     """By `kind`, the meaning of `text` and of `children`:
 
-    - `string`: the value. Any other literal is a `constant`.
+    - `string`: the value. Any other literal is a `constant`, with a `value` if it is a number or
+      a Boolean.
     - `identifier`: the qualified name.
     - `call`: the function or operator, such as `_==_`; the receiver, if any, and the arguments.
       The field selection `a.b` is the call `_[_]` of `a` and the string `b`.
@@ -25,6 +27,7 @@ class Node:
     kind: Literal["string", "constant", "identifier", "call", "list", "map", "comprehension"]
     text: str = ""
     children: tuple["Node", ...] = ()
+    value: int | float | bool | None = None
 
 
 def decode_syntax(serialized: bytes) -> Node:
@@ -47,7 +50,7 @@ def _decode_node(message: bytes) -> Node:
 
     match number:
         case 3:
-            return Node("string", decode_text(6)) if fields[6] else Node("constant")
+            return Node("string", decode_text(6)) if fields[6] else _decode_constant(body)
         case 4:
             return Node("identifier", decode_text(1))
         case 5:
@@ -61,6 +64,21 @@ def _decode_node(message: bytes) -> Node:
             items = (item for entry in entries for item in (*entry[3], *entry[4]))
             return Node("map", children=tuple(map(_decode_node, items)))
     return Node("comprehension", decode_text(1), decode_children(2, 6))
+
+
+def _decode_constant(message: bytes) -> Node:
+    """The field numbers are those of `Constant`, which has exactly one field."""
+    tag, offset = _decode_varint(message, 0)
+    value: int | float | None = None
+    match tag // 8:
+        case 2:
+            value = bool(message[offset])
+        case 3 | 4 as number:
+            value, _ = _decode_varint(message, offset)
+            value -= 2**64 if number == 3 and value >= 2**63 else 0
+        case 5:
+            (value,) = struct.unpack_from("<d", message, offset)
+    return Node("constant", value=value)
 
 
 def _decode_fields(message: bytes) -> defaultdict[int, list[bytes]]:

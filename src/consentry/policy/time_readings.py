@@ -30,7 +30,7 @@ def list_time_readings(
     A reading that denotes one of `literals` is that literal. An unknown one is None, on which
     every test but equality fails.
     """
-    by_time = {time: text for text in literals if (c := _cast_text(text)) and (time := c[-1])}
+    by_time = {time: text for text in literals if (time := parse_utc_time(text))}
     has_date = any(re.search(r"\d-\d\d?$", text) for text in literals)
     has_year = not literals or any(re.search(r"\d{4}", text) for text in literals)
     separator = " " if any(re.search(r"-\d\d \d", text) for text in literals) else "T"
@@ -56,6 +56,11 @@ def list_time_readings(
         readings[2][text] = format_time(utc_timestamp, is_date=is_date)
         readings[0][text] = format_time(date, is_date=True) if has_date else readings[1][text]
     return readings
+
+
+def parse_utc_time(text: str) -> datetime | None:
+    """Return the TIMESTAMPTZ that SQL reads from `text`, in UTC, if it is known."""
+    return casts[-1] if (casts := _cast_text(text)) else None
 
 
 def _cast_text(text: str) -> _Casts | None:

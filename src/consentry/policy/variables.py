@@ -44,6 +44,7 @@ def _list_join_keys(contract: Contract, member: str) -> list[str]:
 
 
 def _get_parameters(contract: Contract, _member: str) -> dict[str, Any]:
+    """Decimals stay exact for their readings. `convert_decimals` prepares a reading for CEL."""
     return {item.name.lower(): to_cel_value(get_python_value(item)) for item in contract.parameters}
 
 
@@ -74,12 +75,17 @@ def respell_parameters(parameters: dict[str, Any], expression: str) -> dict[str,
     }
 
 
+def convert_decimals(value: Any) -> Any:
+    """Return `value` with a double in place of each decimal, since CEL has no such type."""
+    if isinstance(value, list):
+        return [convert_decimals(item) for item in value]
+    return float(value) if isinstance(value, Decimal) else value
+
+
 def to_cel_value(value: Any) -> Any:
     match value:
         case list():
             return [to_cel_value(item) for item in value]
-        case Decimal():
-            return float(value)
         case datetime.datetime():  # The library accepts no datetime unless protobuf is installed
             return f"{value.replace(tzinfo=None).isoformat()}Z"
         case datetime.date():
