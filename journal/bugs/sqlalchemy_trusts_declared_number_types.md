@@ -11,3 +11,4 @@
   unless its operand is a reflected or declared `REAL`: the compiled statement is cached, so its SQL cannot depend on the value.
 - **Test:** `tests/integration/api/test_driver_values.py`, `tests/unit/planner/test_quotient_decrement.py`. DuckDB's cast of a decimal to FLOAT and to DOUBLE was exact for 4,200 random floats of 2 to 17 digits.
 - **Failed attempts:** `type_coerce` renames a parameter, so its expression no longer matched `GROUP BY`. `error()` is no constant for the binder. `struct_extract` with a missing field gave a good message, but was no safe form.
+  Under SQLAlchemy 1.4, the first version failed on every `between`, whose bounds have no type there, and on a product of three casts, which is nested there.

@@ -3,7 +3,7 @@
 SQLAlchemy's type of an operand may differ from DuckDB's: every `/` is a DOUBLE there.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 from sqlalchemy import types
@@ -46,6 +46,22 @@ def is_unscaled_cast(expression: Any) -> bool:
     target = get_storage_type(expression.type)
     is_decimal = isinstance(target, types.Numeric) and not isinstance(target, types.Float)
     return is_decimal and target.precision is None
+
+
+def add_factors(factors: tuple[Any, ...], product: Any) -> tuple[Any, ...]:
+    """Return `factors` and those of `product`, unless an outer product has already added them."""
+    added = tuple(_iter_factors(product))
+    return factors if set(map(id, added)) <= set(map(id, factors)) else (*factors, *added)
+
+
+def _iter_factors(expression: Any) -> Iterator[Any]:
+    if isinstance(expression, Grouping | Label):
+        yield from _iter_factors(expression.element)
+    elif getattr(expression, "operator", None) is operators.mul:
+        for operand in expression.get_children():
+            yield from _iter_factors(operand)
+    else:
+        yield expression
 
 
 class Divisor(types.TypeDecorator[int]):

@@ -120,12 +120,12 @@ class Compiler(base.PGCompiler):
         elif operators.is_comparison(binary.operator):
             binary = floats.adapt_comparison(binary)
         elif binary.operator is operators.mul:
-            options["factors"] = (*options.get("factors", ()), binary.left, binary.right)
+            options["factors"] = arithmetic.add_factors(options.get("factors", ()), binary)
         return super().visit_binary(binary, *arguments, **options)  # type: ignore[no-untyped-call]
 
     def visit_expression_clauselist(self, clauselist: Any, **options: Any) -> Any:
         if clauselist.operator is operators.mul:
-            options["factors"] = (*options.get("factors", ()), *clauselist.clauses)
+            options["factors"] = arithmetic.add_factors(options.get("factors", ()), clauselist)
         return super().visit_expression_clauselist(clauselist, **options)  # type: ignore[no-untyped-call]
 
     def visit_bindparam(self, bindparam: Any, **options: Any) -> Any:  # type: ignore[override]

@@ -54,7 +54,7 @@ def adapt_comparison(binary: Any) -> Any:
 
 
 def _adapt_parameter(parameter: Any, operand: Any) -> Any:
-    operand_type = get_storage_type(operand.type)
+    operand_type = get_storage_type(getattr(operand, "type", None))  # A list of clauses has none.
     if (
         isinstance(parameter, BindParameter)
         and not isinstance(operand, BindParameter)

@@ -511,6 +511,8 @@ def test_product_of_two_unscaled_casts_to_numeric_is_computed(connection, column
     assert connection.scalar(select(factor * factor).where(columns.id == 0)) == Decimal("0.01")
     statement = select(factor * 2 * factor * factor).where(columns.id == 0)
     assert connection.scalar(statement) == Decimal("0.002")
+    statement = select((factor * factor).label("square") * factor).where(columns.id == 0)
+    assert connection.scalar(statement) == Decimal("0.001")
     with pytest.raises(sqlalchemy.exc.OperationalError, match="execution_failed"):
         connection.scalar(select(factor * factor).where(columns.id == 1))  # It has 17 decimals.
 
