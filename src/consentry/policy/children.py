@@ -2,11 +2,14 @@
 
 from typing import Any
 
+from msgspec.structs import replace
+
 from consentry.contracts.parameters import create_parameters, get_python_value
 from consentry.contracts.standing import create_child, get_window_end, get_windows
 from consentry.ir.plan import PlanRequest
 from consentry.model.errors import InvalidContractError
 from consentry.policy.parameter_uses import is_converted_to_text, is_only_searched, is_used_as_list
+from consentry.policy.retyped_flows import has_retyped_flows
 from consentry.wire.contract import Contract, is_recipient
 from consentry.wire.parameter_limits import ParameterLimits
 
@@ -30,7 +33,8 @@ def verify_child(parent_id: str, parent: Contract, child: Contract) -> None:
 
     The caller compares the window with its clock, and the child's plan with its flows.
     """
-    # 1. All terms but the values, their user and the validity are the parent's, also the flows.
+    # 1. All terms but the values, their user and the validity are the parent's. So are the flows,
+    #    except for the casts and result types that the values' types determine.
     if parent.standing is None or parent.parent is not None or child.parent is None:
         raise InvalidContractError(f"contract {parent_id} is not a standing contract")
     is_scheduled = child.parent.is_scheduled
@@ -38,7 +42,12 @@ def verify_child(parent_id: str, parent: Contract, child: Contract) -> None:
     name = f"{parent.requester}/{child.requester_user}"
     may_start_run = not is_scheduled and is_recipient(name, parent.recipients)
     user = child.requester_user if may_start_run else None
-    if child != create_child(parent_id, parent, *arguments, is_scheduled=is_scheduled, user=user):
+    expected_child = create_child(
+        parent_id, parent, *arguments, is_scheduled=is_scheduled, user=user
+    )
+    if child.flows != parent.flows and has_retyped_flows(parent, child):
+        expected_child = replace(expected_child, flows=child.flows)
+    if child != expected_child:
         raise InvalidContractError(f"the run has other terms than standing contract {parent_id}")
     # 2. The schedule starts the run, or else the parent lets an analyst start it.
     limits = parent.standing.run_parameters

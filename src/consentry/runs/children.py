@@ -5,16 +5,23 @@ from bisect import bisect_left
 from collections.abc import Mapping
 from typing import Any
 
+from msgspec.structs import replace
+
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.resources.data import EngineResources
 from consentry.consent.tokens import sign_contract
 from consentry.contracts.parameters import create_parameters
 from consentry.contracts.standing import create_child, get_values, get_window_end, get_windows
+from consentry.ir.plan import Plan
 from consentry.ledger.interface import Record
 from consentry.model.conversion import suggest_name
 from consentry.model.encoding import decode
 from consentry.model.errors import InvalidContractError
 from consentry.policy.children import verify_child
+from consentry.policy.retyped_flows import has_retyped_flows
+from consentry.protocol.containment import find_excess
+from consentry.wire.contract import Contract
+from consentry.wire.flows import create_flows
 from consentry.wire.records import SlotRecord, get_slot_key
 from consentry.wire.runs import SCHEDULE_GROUP, ChildRun, RunRecord, get_run_key, get_schedule_key
 
@@ -67,10 +74,31 @@ async def draft_requested_child(
         )
     values = {names[name.lower()]: value for name, value in values.items()}
     child = draft_child(resources, contracts, parent, values, None, user)
-    _, checks = await contracts.plans.plan_draft(child.contract.computation)
+    plan, checks = await contracts.plans.plan_draft(child.contract.computation)
     await resources.engine.check_constants(checks.constants, child.contract.parameters)
+    if retyped := retype_flows(parent.contract, child.contract, plan):
+        signed = sign_contract(resources.signer, retyped)
+        child = contracts.verify_contract(signed, resources.member)
     await contracts.plans.get_plan(child.contract_id, child.contract)
     return child
+
+
+def retype_flows(parent: Contract, child: Contract, plan: Plan) -> Contract | None:
+    """Return `child` with the flows of its values' types, or None if it needs the parent's."""
+    computation, flows = child.computation, create_flows(plan)
+    if computation == parent.computation or not find_excess(computation, parent.flows, plan):
+        return None
+    for candidate in (replace(parent.flows, queries=flows.queries), flows):
+        retyped = replace(child, flows=candidate)
+        if not find_excess(computation, candidate, plan) and has_retyped_flows(parent, retyped):
+            return retyped
+    pairs = zip(computation.parameter_types, parent.computation.parameter_types, strict=True)
+    (name, type_name), (_, default_type) = next(pair for pair in pairs if pair[0] != pair[1])
+    raise InvalidContractError(
+        f"parameters.{name}: with a value of the type {type_name}, the SQL needs other flows than "
+        f"were approved for its default of the type {default_type}. Pass a value of that type, or "
+        "submit a contract whose default has this one"
+    )
 
 
 def describe_child(resources: EngineResources, entry: SignedContract) -> ChildRun | None:

@@ -129,6 +129,10 @@ def integer_alliance():
         f"SELECT src, count(dst), count(DISTINCT dst) FROM {PAYMENTS} GROUP BY ROLLUP (1)",
         f"SELECT dst, sum(amount) FROM {PAYMENTS} WHERE src = $one OR dst IN $many GROUP BY 1",
         f"SELECT dst FROM {PAYMENTS} WHERE lower(src) LIKE $pattern",
+        f"SELECT dst FROM {PAYMENTS} WHERE left(src, 4) = $one",
+        f"SELECT dst FROM {PAYMENTS} WHERE substr(lower(src), 1, 4) <> right(dst, -1)",
+        f"SELECT dst FROM {PAYMENTS} WHERE src[1:4] = lpad($one, 4, ' ')",
+        f"SELECT dst FROM {PAYMENTS} WHERE src = lower(replace($one, ' ', ''))",
         f"SELECT src = $one, $one, count(*) FROM {PAYMENTS} GROUP BY 1",
         f"SELECT src, dst IN $many, coalesce(src, dst), nullif(src, dst) FROM {PAYMENTS}",
         f"SELECT p.id FROM {JOINED} WHERE p.src = $one OR a.risk = 1",
@@ -154,7 +158,7 @@ def integer_alliance():
     ],
 )
 def test_equality_gives_the_clear_result(alliance, integer_alliance, sql):
-    if not re.search(r"(lower|upper|replace)\(", sql):
+    if not re.search(r"(lower|upper|replace|left|lpad)\(", sql):
         assert integer_alliance.assert_clear_result(integer_alliance.plan_tokens(sql), sql) > 0
     assert alliance.assert_clear_result(alliance.plan_tokens(sql), sql) > 0
 
@@ -174,6 +178,9 @@ def test_equality_gives_the_clear_result(alliance, integer_alliance, sql):
         (f"SELECT p.id FROM {JOINED} WHERE ^p.src < a.account", "needs the clear"),
         (f"SELECT id FROM {PAYMENTS} WHERE src = ^'~id3'", "Pass the value as a parameter"),
         (f"SELECT id FROM {PAYMENTS} WHERE src IN (^'~id3', '~id4')", "as a parameter"),
+        (f"SELECT id FROM {PAYMENTS} WHERE left(src, 2) = ^'~i'", "as a parameter"),
+        (f"SELECT id FROM {PAYMENTS} WHERE src = left(^'~id3', 4)", "as a parameter"),
+        (f"SELECT id FROM {PAYMENTS} WHERE ascii(src) = ^126", "as a parameter"),
         (f"SELECT coalesce(src, ^'none') FROM {PAYMENTS}", "as a parameter"),
         (f"SELECT ^src FROM {PAYMENTS} UNION SELECT _owner FROM {PAYMENTS}", "has in clear"),
         (f"SELECT src FROM {PAYMENTS} LIMIT ^3", "row order of payments"),

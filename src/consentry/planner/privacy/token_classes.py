@@ -49,6 +49,11 @@ _SELECTING_CALLS = frozenset(
     """any_value arbitrary first last first_value last_value nth_value lag lead arg_min arg_max
     argmin argmax min_by max_by""".split()  # noqa: SIM905
 )
+# Their arguments after the first are lengths, positions, or characters to replace or pad with.
+_FUNCTIONS_WITH_OPTIONS = frozenset(
+    """left right substr substring array_slice array_extract lpad rpad trim ltrim rtrim
+    replace""".split()  # noqa: SIM905
+)
 _DEFAULT_INDEX = 2  # Of that argument of `lag` and `lead`
 # Clauses, mostly those by which the planner measures groups. These count their last operand,
 _COUNTING_TEMPLATES = (
@@ -266,11 +271,16 @@ def _keeps_text(source_type: str, target_type: str) -> bool:
 
 
 def _iter_operands(expression: Expression) -> Iterator[Expression]:
-    """Yield the columns, parameters and literals, without the options of normalizations."""
-    if column := find_normalized_column(expression):
-        yield column
-    elif not expression.children:
+    """Yield the columns, parameters and literals, without the literal options of text functions."""
+    if not expression.children:
         yield expression
-    else:
-        for child in expression.children:
+    has_options = expression.kind == "function" and expression.name in _FUNCTIONS_WITH_OPTIONS
+    for index, child in enumerate(expression.children):
+        if not (has_options and index > 0 and _is_literal(child)):
             yield from _iter_operands(child)
+
+
+def _is_literal(expression: Expression) -> bool:
+    if expression.kind == "cast":
+        return _is_literal(expression.children[0])
+    return expression.kind == "constant"

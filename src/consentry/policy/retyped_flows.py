@@ -1,0 +1,77 @@
+"""Compares the flows of one statement under two sets of parameter types.
+
+A value has the narrowest type that holds it, so the casts in a plan depend on a run's values.
+"""
+
+import re
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from consentry.ir.expressions import NULL_TYPE
+from consentry.ir.plan import Column
+from consentry.wire.contract import Contract
+from consentry.wire.flows import Flows
+
+# A literal, a quoted name, the start of a cast, its `AS`, a parameter or word, or a character
+_TOKEN = re.compile(r"""'(?:[^']|'')*'|"(?:[^"]|"")*"|\bCAST\(| AS |\$?\w+|.""", re.DOTALL)
+_TYPE_FAMILIES = (re.compile(r"INTEGER|BIGINT|DOUBLE|DECIMAL"), re.compile(r"DATE|TIMESTAMP"))
+
+
+def has_retyped_flows(parent: Contract, child: Contract) -> bool:
+    """P1: return whether the flows of `child` differ from the parent's only by its values' types.
+
+    A parameter may have any cast. A column may have another only among numbers or among times,
+    since a text column that is cast to a number matches more rows than the value names.
+    """
+    parent_types = dict(parent.computation.parameter_types)
+    changes = {
+        name: (parent_types.get(name, ""), type_name)
+        for name, type_name in child.computation.parameter_types
+        if type_name != parent_types.get(name)
+    }
+    # A plan has NULL in place of such a parameter. Approved flows must show the parameter itself.
+    null_names = {f"${name.lower()}" for name, types in changes.items() if types[1] == NULL_TYPE}
+    keeps_families = all(
+        types[1] == NULL_TYPE or any(all(map(family.match, types)) for family in _TYPE_FAMILIES)
+        for types in changes.values()
+    )
+    approved, actual = (
+        _erase_types(item.flows, null_names, erases_column_casts=keeps_families)
+        for item in (parent, child)
+    )
+    return bool(changes) and approved == actual
+
+
+def _erase_types(flows: Flows, null_names: Collection[str], *, erases_column_casts: bool) -> Flows:
+    def erase_casts(sql: str) -> str:
+        groups: list[list[str]] = [[]]  # The tokens in each open parenthesis
+        for token in _TOKEN.findall(sql):
+            if token in ("(", "CAST("):
+                groups.append([token])
+            elif token == ")" and len(groups) > 1:
+                group = groups.pop()
+                operand = group[1 : group.index(" AS ")] if " AS " in group else []
+                is_parameter = len(operand) == 1 and operand[0].startswith(("$", "NULL"))
+                if group[0] == "CAST(" and operand and (is_parameter or erases_column_casts):
+                    groups[-1].append("".join(operand))
+                else:
+                    groups[-1].append("".join([*group, token]))
+            else:
+                groups[-1].append("NULL" if token.lower() in null_names else token)
+        return "".join(token for group in groups for token in group)
+
+    fragments = (
+        replace(
+            item,
+            row_filter=item.row_filter and erase_casts(item.row_filter),
+            aggregates=tuple(map(erase_casts, item.aggregates)),
+            group_by=tuple(map(erase_casts, item.group_by)),
+        )
+        for item in flows.fragments
+    )
+    queries = (
+        replace(item, columns=tuple(Column(column.name, "") for column in item.columns))
+        for item in flows.queries
+    )
+    return replace(flows, fragments=tuple(fragments), queries=tuple(queries))

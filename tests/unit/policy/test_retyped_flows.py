@@ -1,0 +1,127 @@
+"""A run's value may have another type than its default, if only casts and result types change."""
+
+import datetime
+from decimal import Decimal
+
+import pytest
+from msgspec.structs import replace
+
+from consentry.contracts.parameters import create_parameters
+from consentry.contracts.standing import create_child
+from consentry.ir.plan import RESULT_QUERY, Column, PlanRequest, TableSchema
+from consentry.model.errors import InvalidContractError
+from consentry.planner.api import create_plan
+from consentry.policy.children import verify_child
+from consentry.protocol.containment import find_excess
+from consentry.runs.children import retype_flows
+from consentry.wire.contract import Contract, StandingTerms
+from consentry.wire.flows import create_flows
+from consentry.wire.parameter_limits import ParameterLimits
+
+TYPES = {"id": "BIGINT", "amount": "DECIMAL(18,2)", "at": "TIMESTAMP", "day": "DATE"}
+COLUMNS = (*map(Column, TYPES, TYPES.values()), Column("code", "VARCHAR"))
+LARGE_ID = 3_000_000_001
+TIME = datetime.datetime(2026, 1, 1, 10)
+
+
+def create_contracts(sql, default, value):
+    """Return the parent, and its child as a requester drafts it."""
+    (parameter,) = create_parameters({"Value": default})
+    computation = PlanRequest(
+        ((RESULT_QUERY, f"SELECT {sql}".replace("FROM t", "FROM bank_02.t")),),
+        (TableSchema("bank_02", "t", COLUMNS),),
+        (("Value", parameter.type),),
+    )
+    parent = Contract(
+        format_version=6,
+        title="",
+        purpose="fraud",
+        requester="bank_01",
+        requester_user="analyst",
+        owners=("bank_02",),
+        approvers=("bank_01", "bank_02"),
+        recipients=("bank_01",),
+        escrows=("bank_03",),
+        computation=computation,
+        parameters=(parameter,),
+        flows=create_flows(create_plan(computation)),
+        max_runs=9,
+        created_at=0.0,
+        expires_at=100.0,
+        nonce="",
+        standing=StandingTerms(None, {"Value": ParameterLimits()}),
+    )
+    parameters = create_parameters({"Value": value})
+    return parent, create_child("parent", parent, parameters, 1.0, "", is_scheduled=False)
+
+
+@pytest.mark.parametrize(
+    ("sql", "values"),
+    [
+        ("code FROM t WHERE id IN $Value", [[1], [LARGE_ID]]),
+        ("code FROM t WHERE id = ANY($Value) AND code <> 'CAST('' AS )'", [[1], [LARGE_ID]]),
+        ('code FROM t WHERE "at" >= $Value', [TIME.date(), TIME, TIME.astimezone(datetime.UTC)]),
+        ('code FROM t WHERE "at" >= $Value', [TIME.date(), "2026-01-01"]),
+        ("code FROM t WHERE day BETWEEN $Value - INTERVAL 1 DAY AND $Value", [TIME.date(), TIME]),
+        ("count(*) FILTER (day >= $Value) FROM t", [TIME.date(), TIME]),
+        ("$Value, code FROM t", [1, LARGE_ID, 0.5]),
+        ("code, sum(amount * $Value) FROM t GROUP BY 1", [Decimal("0.5"), Decimal("10.25"), 2]),
+    ],
+)
+def test_each_value_runs_under_each_default(sql, values):
+    for default in values:
+        for value in values:
+            assert_accepted(sql, default, value)
+
+
+@pytest.mark.parametrize(
+    ("sql", "default", "value"),
+    [
+        ("code FROM t WHERE $Value IS NULL OR code = $Value", "a", None),
+        ("code, sum(amount * $Value) FROM t GROUP BY 1", 0.5, 2),
+    ],
+)
+def test_value_runs_under_a_more_general_default(sql, default, value):
+    assert_accepted(sql, default, value)
+
+
+def assert_accepted(sql, default, value):
+    parent, child = create_contracts(sql, default, value)
+    plan = create_plan(child.computation)
+    child = retype_flows(parent, child, plan) or child
+    verify_child("parent", parent, child)
+    assert find_excess(child.computation, child.flows, plan) is None
+
+
+@pytest.mark.parametrize(
+    ("sql", "default", "value"),
+    [
+        pytest.param("code, sum(amount * $Value) FROM t GROUP BY 1", 2, 0.5, id="single_rows"),
+        pytest.param("id FROM t WHERE code = $Value", None, "a", id="approved_without_rows"),
+        pytest.param("id FROM t WHERE code = $Value", "07", 7, id="converted_text_column"),
+    ],
+)
+def test_value_that_changes_the_released_rows_is_refused(sql, default, value):
+    parent, child = create_contracts(sql, default, value)
+    plan = create_plan(child.computation)
+    with pytest.raises(InvalidContractError, match=r"parameters\.Value: with a value of the type"):
+        retype_flows(parent, child, plan)
+    with pytest.raises(InvalidContractError, match="other terms"):
+        verify_child("parent", parent, replace(child, flows=create_flows(plan)))
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"row_filter": None},
+        {"row_filter": "contains($Value, id) AND code != 'CAST(b AS DATE)'"},
+        {"source_columns": ("id", "code")},
+    ],
+)
+def test_approver_refuses_any_other_change_of_the_flows(fields):
+    sql = "code FROM t WHERE id IN $Value AND code <> 'b'"
+    parent, child = create_contracts(sql, [1], [LARGE_ID])
+    flows = retype_flows(parent, child, create_plan(child.computation)).flows
+    flows = replace(flows, fragments=(replace(flows.fragments[0], **fields),))
+    with pytest.raises(InvalidContractError, match="other terms"):
+        verify_child("parent", parent, replace(child, flows=flows))
