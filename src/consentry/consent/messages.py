@@ -76,6 +76,7 @@ class RequestApproval(Request[ApprovalReply], frozen=True):
     # For a standing contract: a Unix time through which the approver's tables must be complete
     window_end: int | None = None
     is_scheduled: bool = False  # With `window_end`: the run also waits for the approver's quotas
+    user: str | None = None  # Who has started the run, unless the contract names that user
 
 
 class WithdrawReview(Request[None], frozen=True):

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from consentry.ir.tokens import ARROW_TYPES
 from consentry.model.errors import InvalidContractError
-from consentry.wire.contract import Conditions, Contract, ContractDraft
+from consentry.wire.contract import Contract, ContractDraft
 from consentry.wire.tokens import ResultTokens
 
 
@@ -41,12 +41,10 @@ def check_token_terms(terms: ContractDraft | Contract) -> None:
         )
 
 
-def check_postconditions(contract: Contract, conditions: Conditions) -> None:
-    if conditions.post and (layout := contract.flows.tokens) and layout.has_result_tokens:
-        raise InvalidContractError(
-            "conditions.post: the escrow cannot evaluate a postcondition on a result with "
-            "tokenized columns. Use max_result_rows or min_group_size, or omit those columns"
-        )
+def list_token_indexes(contract: Contract) -> tuple[int, ...]:
+    """Return the indexes of the result columns that the escrow has only as tokens."""
+    classes = contract.flows.tokens.result_columns if contract.flows.tokens else ()
+    return tuple(index for index, item in enumerate(classes) if item is not None)
 
 
 def validate_tokens(contract: Contract) -> None:
@@ -56,7 +54,6 @@ def validate_tokens(contract: Contract) -> None:
     if layout is None or key is None or not contract.computation.tokenized_columns:
         raise InvalidContractError("tokenize: requires tokenized_columns, tokens and token_key")
     check_token_terms(contract)
-    check_postconditions(contract, contract.conditions)
     holders = list_key_holders(contract)
     if escrows := [name for name in contract.escrows if name in holders]:
         raise InvalidContractError(

@@ -197,10 +197,15 @@ class WorkerEngine:
         return expression
 
     async def check_postconditions(
-        self, statements: tuple[str, ...], result_columns: tuple[Column, ...] | None
+        self,
+        statements: tuple[str, ...],
+        result_columns: tuple[Column, ...] | None,
+        token_indexes: tuple[int, ...] = (),
     ) -> None:
         if statements:
-            await self._plan("check_postconditions", (statements, result_columns), None)
+            await self._plan(
+                "check_postconditions", (statements, result_columns, token_indexes), None
+            )
 
     async def estimate_scan(self, scan: Scan) -> Scan:
         return await self._scanners.estimate_scan(scan)

@@ -10,6 +10,7 @@ from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.messages import ReleaseRequest
 from consentry.consent.permits.attempts import Attempts, HeldAttempt
 from consentry.consent.resources.data import EngineResources
+from consentry.contracts.tokens import list_token_indexes
 from consentry.escrow.messages import EXECUTION_TIMEOUT_SECONDS, ExecuteRun
 from consentry.escrow.store.retained_inputs import ReleasePull, RetainedInputs
 from consentry.ir.plan import ContainedPlan
@@ -97,7 +98,11 @@ class AttemptRunner:
             await gather_or_cancel([permits, get_plan()])
             plan, constraints = await get_plan(), merge_constraints(entry.contract, held.permits)
             check_plan_ids(resources.member, plan, held.permits)
-            await resources.engine.check_postconditions(constraints.conditions.post, None)
+            # P1: a statement that read tokens could hold although it fails on the clear values.
+            token_indexes = list_token_indexes(entry.contract)
+            columns = entry.contract.flows.queries[0].columns if token_indexes else None
+            post = constraints.conditions.post
+            await resources.engine.check_postconditions(post, columns, token_indexes)
             await self._attempts.confirm_preconditions(held, EXECUTION_TIMEOUT_SECONDS)
             omitted = (name for grant in held.grants.values() for name in grant.omitted_members)
             constraints = merge_constraints(entry.contract, held.permits, omitted)  # Now final

@@ -164,6 +164,15 @@ def renew_approval(
     )
 
 
+def adds_requirements(approval: DecisionRecord, other: DecisionRecord) -> bool:
+    """Return whether `approval` has a condition or scope that `other` lacks, or fewer escrows."""
+    return not (
+        other.conditions.merge(approval.conditions) == other.conditions
+        and set(approval.scopes) <= set(other.scopes)
+        and set(approval.escrows) >= set(other.escrows)
+    )
+
+
 def inherit_approval(proposal: DecisionRecord, parent: DecisionRecord) -> DecisionRecord:
     """P1, P2: a child's approval has each condition and scope of its standing contract's."""
     return replace(

@@ -187,8 +187,6 @@ def _iter_clear_values(graph: TaskGraph, flows: Flows) -> Iterator[str]:
         return
     for name in sorted(list_passes(graph).intersection(CLEAR_VALUE_PASSES)):
         yield f"the pass {name} needs clear values"
-    if layout.has_result_tokens and graph.result_check.statements:
-        yield "a postcondition would read the tokenized columns of the result"
     for fetch in graph.list_tasks(Fetch):
         spec = fetch.fragment.spec
         for output in spec.outputs:

@@ -22,12 +22,18 @@ from consentry.runs.progress import Progress
 from consentry.runs.routing import Router
 from consentry.runtime.tasks import Backoff, gather_or_cancel, wait_for_first
 from consentry.wire.consent import Approval
+from consentry.wire.contract import Contract
 from consentry.wire.runs import RunRecord
 from consentry.wire.signing import Signed
 from consentry.wire.views import WaitReason
 
 _POLL_INTERVAL_SECONDS_MAX = 30.0
 _APPROVAL_TIMEOUT_SECONDS = 30.0
+
+
+def get_other_user(contract: Contract, run: RunRecord) -> str | None:
+    """Return who has started `run`, if that is not the user that an ordinary `contract` names."""
+    return None if contract.standing or run.user == contract.requester_user else run.user
 
 
 class ApprovalCollector:
@@ -107,6 +113,7 @@ class ApprovalCollector:
             self.parent_slot,
             self.window_end,
             self.is_scheduled,
+            get_other_user(entry.contract, self._run),
         )
         retry_backoff = Backoff(random)
         poll_backoff = Backoff(random, 1.0, _POLL_INTERVAL_SECONDS_MAX)

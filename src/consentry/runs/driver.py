@@ -36,7 +36,7 @@ from consentry.model.errors import (
 )
 from consentry.model.identity import NodeId
 from consentry.runs.children import register_child
-from consentry.runs.collector import ApprovalCollector
+from consentry.runs.collector import ApprovalCollector, get_other_user
 from consentry.runs.placement import Placement, place_run, rank_escrow_nodes
 from consentry.runs.polling import ApprovalPoller
 from consentry.runs.progress import Progress
@@ -355,6 +355,7 @@ class Driver:
             and entry.contract.reuse is None  # Runs that share a step find it by their snapshots.
             and entry.contract.parent is None  # An owner may make it wait for a load.
             and not entry.contract.attached_runs  # A permit for their origins cannot start early.
+            and get_other_user(entry.contract, self.run) is None  # An attempt names no user.
             and self._is_new_run
             and self._running_limit.has_free_slot(self.run.user)
             and self._router.expects_rule_approvals(others)

@@ -425,7 +425,10 @@ class Engine(Protocol):
         """`row_counts` has the count of each fragment, by table."""
 
     async def check_postconditions(
-        self, statements: tuple[str, ...], result_columns: tuple[Column, ...] | None
+        self,
+        statements: tuple[str, ...],
+        result_columns: tuple[Column, ...] | None,
+        token_indexes: tuple[int, ...] = (),
     ) -> None:
         """Raise `InvalidContractError` for an invalid statement. None checks syntax only."""
 

@@ -209,6 +209,20 @@ def test_postcondition_of_a_rule_refuses_a_result_with_tokens(analyst, apply_pol
         analyst.submit(CONTRACT).fetch_result(timeout_seconds=30)
 
 
+def test_postcondition_of_a_rule_counts_a_result_with_tokens(analyst, apply_policy):
+    def fetch_result(row_count_max):
+        conditions = {"post": [f"SELECT count(*) <= {row_count_max} FROM result"]}
+        apply_policy(
+            rules=[{"name": "all", "when": "true", "action": "approve", "conditions": conditions}]
+        )
+        return analyst.submit(CONTRACT).fetch_result(timeout_seconds=30)
+
+    expected = analyst.submit(CONTRACT).fetch_result(timeout_seconds=30)
+    assert fetch_result(expected.num_rows).sort_by("account") == expected.sort_by("account")
+    with pytest.raises(RefusedError, match="does not hold"):
+        fetch_result(expected.num_rows - 1)
+
+
 def test_children_of_a_standing_contract_tokenize_their_parameters(alliance, analyst):
     rules = [{"name": "all", "when": "true", "action": "approve", "allow_standing": True}]
     apply_as_both_officers(alliance, "bank_01", create_policy(rules=rules))
@@ -242,7 +256,10 @@ def test_children_of_a_standing_contract_tokenize_their_parameters(alliance, ana
         ({"tokenize": ["payments.payor"]}, "payments.payer"),
         ({"share_join_keys": ["accounts.account"]}, "share_join_keys"),
         ({"deliver": {"partition_by": "account"}}, "deliver: cannot be combined"),
-        ({"conditions": {"post": ["SELECT true"]}}, "cannot evaluate a postcondition"),
+        (
+            {"conditions": {"post": ["SELECT min(account) > '' FROM result"]}},
+            "cannot evaluate a postcondition",
+        ),
         ({"run_parameters": {"payers": {"values": ACCOUNTS[:3]}}}, "would read these limits"),
         ({"sql": f"{SQL}, account"}, r"line 5, column \d+: ORDER BY"),
     ],

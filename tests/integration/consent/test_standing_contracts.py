@@ -233,9 +233,6 @@ def test_refused_fetch_ends_a_parent_that_the_policy_refuses_too(analyst, apply_
     assert_refused(analyst.start_run(first.contract_id), "policy_violation", "bank_02")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only a child contract has its own user"
-)
 def test_further_run_of_an_ordinary_contract_names_its_user(alliance, analyst, officer):
     first = analyst.submit(create_contract(recipients=["bank_01"], max_runs=2))
     fetch_total(first)
@@ -243,6 +240,29 @@ def test_further_run_of_an_ordinary_contract_names_its_user(alliance, analyst, o
         fetch_total(run := deputy.start_run(first.contract_id))
     releases = officer.iter_audit_records(kind="release", contract_id=first.contract_id)
     assert {r.contract.requester for r in releases if r.run_id == run.run_id} == {"bank_01/deputy"}
+    usage = officer.iter_audit_records(kind="release", contract_id=first.contract_id)
+    assert {r.contract.requester for r in usage if r.run_id == first.run_id} == {"bank_01/analyst"}
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [{"action": "reject"}, {"action": "review"}, {"conditions": {"max_result_rows": 5}}],
+    ids=["reject", "review", "conditions"],
+)
+def test_rules_see_the_user_of_a_further_run(alliance, analyst, apply_rules, fields):
+    name = f"intern_{next(_table_numbers)}"
+    rule = RULE | {"name": "interns", "when": f'contract.requester_user == "{name}"'} | fields
+    first = analyst.submit(create_contract(recipients=["bank_01"], max_runs=4))
+    fetch_total(first)
+    with connect_new_analyst(alliance, name) as (intern, _):
+        fetch_total(earlier := intern.start_run(first.contract_id))
+        apply_rules(rule, STANDING_RULE)
+        assert_refused(run := intern.start_run(first.contract_id), "policy_violation", "bank_02")
+        assert run.run_id not in {item.run_id for item in list_releases(alliance, run, ["bank_02"])}
+        assert_refused(earlier, "policy_violation", "bank_02")
+        assert fetch_total(first) == fetch_total(analyst.start_run(first.contract_id))
+        apply_rules(STANDING_RULE)
+        assert_refused(earlier, "policy_violation", "bank_02")
 
 
 def test_revocation_of_the_parent_ends_its_results_and_its_schedule(alliance, analyst, officer):

@@ -1,14 +1,17 @@
 """The child of a standing contract names its parent's user, or a recipient who started the run."""
 
+import asyncio
 import contextlib
 
 import pytest
+from msgspec.structs import replace
 
 from consentry.consent.messages import RequestApproval
 from consentry.contracts.standing import create_child
 from consentry.model.errors import ConsentryError
 from consentry.wire.contract import ScheduleDraft
 from consentry.wire.parameter_limits import ParameterLimits
+from tests.simulation.alliance.test_conditions import RULE, apply_policy
 from tests.support.simulator.alliance.clients import call_any_node
 from tests.support.simulator.alliance.scenarios import start_workload
 from tests.support.simulator.alliance.users import ANALYST
@@ -54,6 +57,32 @@ async def propose_children():
                 reply = await machine.process.run(call, owner.node, request)
                 outcomes[key] = reply.approval is not None
         return outcomes
+
+
+async def start_run_as_rejected_user():
+    """Return whether an owner releases rows for a further run by a user whom a rule rejects."""
+    async with start_workload(0) as workload:
+        world, intern = workload.world, replace(ANALYST, name="intern")
+        rule = {"name": "interns", "when": 'contract.requester_user == "intern"'}
+        await apply_policy(world, OWNERS[0], 1, rules=[rule | {"action": "reject"}, RULE])
+        draft = workload.create_draft(recipients=(REQUESTER,), max_runs=2)
+        first = await workload.run_analysis(draft)
+        batch_count = world.counts["released batches"]
+        await call_any_node(
+            world,
+            REQUESTER,
+            lambda m: m.services.gateway.start_run(intern, first.status.contract_id, "key"),
+            4,
+        )
+        await asyncio.sleep(10)
+        return world.counts["released batches"] > batch_count
+
+
+def test_rules_see_the_user_of_a_further_run():
+    assert not run_simulation(start_run_as_rejected_user())
+    edit = Edit("consent.approval.run_users:check_run_user", "key not in records", "True")
+    with apply_mutation([edit]):
+        assert run_simulation(start_run_as_rejected_user())
 
 
 def test_only_a_recipient_starts_a_run_under_another_name():

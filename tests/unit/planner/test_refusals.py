@@ -140,6 +140,27 @@ def test_invalid_postcondition_is_refused(sql, expected_message):
         check_postconditions(("SELECT max(total) < 1e9 FROM Result", sql), RESULT_COLUMNS)
 
 
+@pytest.mark.parametrize(
+    "source",
+    [
+        "result WHERE iban <> ''",
+        "result r(a, b) WHERE a <> ''",
+        "result r WHERE r IS NOT NULL",
+        "result WHERE #1 <> ''",
+        "result WHERE COLUMNS(*) IS NOT NULL",
+        "(SELECT DISTINCT * FROM result)",
+        "(SUMMARIZE result)",
+        "result NATURAL JOIN result other",
+        "result WHERE EXISTS (SELECT 1 WHERE iban LIKE 'NL%')",
+    ],
+)
+def test_postcondition_reads_no_tokenized_column(source):
+    columns = (Column("iban", "VARCHAR"), Column("total", "BIGINT"))
+    check_postconditions(("SELECT count(*) < 9 AND max(total) > 0 FROM result",), columns, (0,))
+    with pytest.raises(InvalidContractError, match=r"tokenized column 'iban'|SUMMARIZE|SHOW"):
+        check_postconditions((f"SELECT count(*) < 9 FROM {source}",), columns, (0,))
+
+
 def test_postcondition_without_result_columns_is_only_parsed():
     with pytest.raises(InvalidContractError, match=r"post\[1\].*syntax error"):
         check_postconditions(("SELECT accuracy > 0.9 FROM result", "SELECT FROM FROM"), None)

@@ -15,7 +15,6 @@ from consentry.planner.task_graph import create_graph
 from consentry.protocol.constraints import Constraints
 from consentry.protocol.containment import find_excess
 from consentry.protocol.graphs import verify_graph
-from consentry.wire.contract import Conditions
 from consentry.wire.flows import create_flows
 from consentry.wire.token_keys import ValueCipher, derive_subkey
 from tests.support.planner.execution import Alliance, fetch_table, normalize_rows
@@ -251,16 +250,13 @@ def test_group_sizes_are_measured_on_tokens(alliance):
     assert alliance.measure_group_size(plan) == expected_size > 1
 
 
-def test_graph_with_a_clear_value_or_a_postcondition_is_refused(alliance):
+def test_graph_with_a_clear_value_is_refused(alliance):
     sql = f"SELECT src FROM {PAYMENTS}"
     plan = alliance.plan_tokens(sql)
     flows, clear = create_flows(plan), alliance.plan(sql, VALUES)
     assert "tokenizes other values" in find_excess(alliance.create_request(sql), flows, clear)
     with pytest.raises(PermissionDeniedError, match="does not tokenize src"):
         verify_graph(create_graph(clear, flows, Constraints()), flows, Constraints())
-    constraints = Constraints(Conditions(post=("SELECT true",)))
-    with pytest.raises(PermissionDeniedError, match="postcondition"):
-        verify_graph(create_graph(plan, flows, constraints), flows, constraints)
 
 
 def generate_query(generator):

@@ -14,6 +14,7 @@ from consentry.consent.approval.decisions import Assessment, Decisions, get_deci
 from consentry.consent.approval.index_records import create_index_records
 from consentry.consent.approval.pins import CLOCK_SKEW_SECONDS_MAX, replace_purged_pin
 from consentry.consent.approval.renewals import Renewals
+from consentry.consent.approval.run_users import check_run_user, record_run_user
 from consentry.consent.approval.schemas import (
     check_catalog_is_current,
     check_columns,
@@ -214,6 +215,9 @@ class Approvals:
         current_tables = await tables_future
         tables = await self._stale_pins.choose_tables(entry.contract, current_tables)
 
+        if request.user is not None:
+            await record_run_user(resources, entry, request.run_id, request.user)
+
         decision = assessment.decision
         if entry.contract.parent is not None:
             is_window = get_window_end(entry.contract) is not None
@@ -285,6 +289,10 @@ class Approvals:
             if request.is_scheduled and await self._awaits_quota(entry, request):
                 return "quota"
             return _create_approval(entry, 0, SlotRecord(request.run_id, {}), decision)
+        if request.user is not None:
+            await check_run_user(
+                resources, self._renewals, entry, request.run_id, decision, has_user=True
+            )
         slot, pin = await self._pin_run(entry, request, tables)
         create_pin = partial(self._create_successor_pin, entry, pin)
         pin = await replace_purged_pin(resources, entry, slot, pin, create_pin)

@@ -171,6 +171,12 @@ class Renewals:
         renewal = await self._reevaluate(entry, decision)
         return renewal if renewal.is_approved else decision
 
+    async def evaluate_renewal(
+        self, entry: SignedContract, decision: DecisionRecord
+    ) -> DecisionRecord:
+        """Return what would follow `decision` under the current policy. Nothing is recorded."""
+        return await self._reevaluate(entry, decision)
+
     async def settle_renewals(self, entry: SignedContract) -> DecisionRecord:
         """Return the latest decision. No later one rests on an earlier read of the endorsements.
 

@@ -27,7 +27,7 @@ from consentry.consent.scopes import DEFERRED_REVIEW_GROUP, get_review_prefix
 from consentry.contracts.description import (
     describe_waiver,
 )
-from consentry.contracts.tokens import check_postconditions
+from consentry.contracts.tokens import list_token_indexes
 from consentry.ledger.intents import Write
 from consentry.ledger.interface import Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
@@ -83,9 +83,10 @@ async def check_conditions(
     tables = [schema.table for schema in contract.computation.tables]
     await resources.engine.check_preconditions(added.pre, tables)
     if added.post:
-        check_postconditions(contract, added)
         columns = None if contract.function else contract.flows.queries[0].columns
-        await resources.engine.check_postconditions(added.post, columns)
+        await resources.engine.check_postconditions(
+            added.post, columns, list_token_indexes(contract)
+        )
 
 
 def _has_conditions(decision: DecisionRecord, conditions: Conditions) -> bool:

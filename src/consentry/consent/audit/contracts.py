@@ -6,6 +6,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from consentry.consent.approval.decisions import get_decision_prefix
+from consentry.consent.approval.run_users import get_run_user_key, has_colleagues
 from consentry.consent.contracts import get_contract_key
 from consentry.consent.tokens import decode_contract
 from consentry.ir.plan import Parameter
@@ -47,6 +48,7 @@ async def add_contracts(
     decisions = await read_records(decision_keys.values())
     contracts: dict[str | None, AuditedContract] = {}
     parent_ids: dict[str | None, str] = {}
+    shared_ids: set[str] = set()  # Of the contracts whose runs may have other users
     for start in range(0, len(contract_ids), CONTRACTS_PER_READ):
         group = contract_ids[start : start + CONTRACTS_PER_READ]
         records = await read_records(map(get_contract_key, group))
@@ -65,10 +67,27 @@ async def add_contracts(
                 contracts[contract_id] = replace(described, tokenized_columns=tokenized)
                 if header.parent is not None:
                     parent_ids[contract_id] = header.parent.contract_id
+                elif has_colleagues(header.requester, header.requester_user, header.recipients):
+                    shared_ids.add(contract_id)
+    user_keys = {
+        (item.contract_id, item.run_id): get_run_user_key(item.contract_id, item.run_id)
+        for item in items
+        if item.contract_id and item.contract_id in shared_ids and item.run_id
+    }
+    users = await read_records(user_keys.values()) if user_keys else {}
+
+    def get_contract(item: AuditRecord) -> AuditedContract | None:
+        contract = contracts.get(item.contract_id)
+        user = users.get(user_keys.get((item.contract_id or "", item.run_id or ""), ""))
+        if contract is None or user is None:
+            return contract
+        member = contract.requester.partition("/")[0]
+        return replace(contract, requester=f"{member}/{decode(user.value, str)}")
+
     return [
         replace(
             item,
-            contract=contracts.get(item.contract_id),
+            contract=get_contract(item),
             contract_id=parent_ids.get(item.contract_id, item.contract_id),
             child_contract_id=item.contract_id if item.contract_id in parent_ids else None,
         )

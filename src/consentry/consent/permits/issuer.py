@@ -9,6 +9,7 @@ from consentry.consent.approval.dependencies import list_approval_dependencies, 
 from consentry.consent.approval.pins import find_pin, is_replaceable
 from consentry.consent.approval.policies import Policies, PolicyVersion
 from consentry.consent.approval.renewals import Renewals
+from consentry.consent.approval.run_users import check_run_user
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.messages import PermitGrant, RequestPermit, ReturnPermits
 from consentry.consent.permits.open_permits import PERMIT_GROUP, OpenPermitIndex, get_permit_key
@@ -122,6 +123,7 @@ class Permits:
             decision = await self._renewals.get_current_approval(entry, policy.version)
             # The guard stops a decision from before a hold, and this one that followed it unseen.
             await resources.hold.check_contract(peer.member, contract, decision.void_number)
+            await check_run_user(resources, self._renewals, entry, attempt.run_id, decision)
             state = IssuerState(
                 decision=decision,
                 epoch=resources.hold.epoch,

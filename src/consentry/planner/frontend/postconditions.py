@@ -13,17 +13,20 @@ RESULT_TABLE = "result"
 
 
 def check_postconditions(
-    statements: tuple[str, ...], result_columns: tuple[Column, ...] | None
+    statements: tuple[str, ...],
+    result_columns: tuple[Column, ...] | None,
+    token_indexes: tuple[int, ...] = (),
 ) -> None:
     """Raise `InvalidContractError` unless each statement is a deterministic test of `result`.
 
-    If `result_columns` is None, names and types are not checked.
+    If `result_columns` is None, names and types are not checked. No statement may read the
+    columns at `token_indexes`, whose clear values the escrow lacks.
     """
     for index, sql in enumerate(statements):
         with report_sql_errors(name := f"conditions.post[{index}]", sql):
             _check_syntax(sql)
             if result_columns is not None:
-                _check_binding(name, sql, result_columns)
+                _check_binding(name, sql, result_columns, token_indexes)
 
 
 def _check_syntax(sql: str) -> None:
@@ -43,13 +46,22 @@ def _check_syntax(sql: str) -> None:
                 )
 
 
-def _check_binding(name: str, sql: str, result_columns: tuple[Column, ...]) -> None:
+def _check_binding(
+    name: str, sql: str, result_columns: tuple[Column, ...], token_indexes: tuple[int, ...]
+) -> None:
     # A result can repeat a column name, which then refers to the first of those columns.
     names = deduplicate_names([column.name for column in result_columns])
     columns = list(map(Column, names, (column.type for column in result_columns)))
     with declare_tables({("main", RESULT_TABLE): columns}):
-        check_bound_plan(iter_nodes(bind_query(sql)))
+        check_bound_plan(nodes := list(iter_nodes(bind_query(sql))))
         types = [column.type for column in describe_query(sql)]
+    scans = (node for node in nodes if node.get("type") == "LOGICAL_GET")
+    for index in (item["index"] for node in scans for item in node["column_indexes"]):
+        if index in token_indexes:
+            raise SqlError(
+                "the escrow cannot evaluate a postcondition that reads the tokenized column "
+                f"{names[index]!r}. Test other columns or count(*), or omit that column"
+            )
     if types != ["BOOLEAN"]:
         raise SqlError(f"expected one BOOLEAN column, found {', '.join(types)}")
     check_table_query(name, sql, RESULT_TABLE, columns)

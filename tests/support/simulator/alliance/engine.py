@@ -319,7 +319,7 @@ class FakeEngine:
     async def find_failed_precondition(self, expressions, row_counts):
         return preconditions.evaluate_preconditions(expressions, row_counts)
 
-    async def check_postconditions(self, statements, result_columns):
+    async def check_postconditions(self, statements, result_columns, token_indexes=()):
         if statements:
             raise InvalidContractError("the simulated planner accepts no postcondition")
 

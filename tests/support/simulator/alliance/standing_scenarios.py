@@ -383,7 +383,7 @@ MUTATIONS = {
     ),
     **group_mutations(
         forge_children,
-        child_has_other_terms=[Edit(_VERIFY, "if child != create", "if False and create")],
+        child_has_other_terms=[Edit(_VERIFY, "if child != expected_child", "if False")],
         child_exceeds_limits=[
             Edit(_VERIFY, "if not is_within_limits", "if 0 and is_within_limits"),
             Edit(
