@@ -10,6 +10,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from consentry.consent.approval.policies import Policies
+from consentry.consent.approval.run_users import record_run_user
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.permits.attempts import MemberUnavailableError
 from consentry.consent.refusals import check_expiry
@@ -163,6 +164,8 @@ class Executions:
                     return reply
                 await asyncio.sleep(_QUOTA_DELAY_SECONDS)
                 return ExecutionReply(None, (member,), "quota")
+            if request.user is not None:
+                await record_run_user(resources, entry, request.run_id, request.user)
             roster = resources.environment.roster
             if missing := tuple(name for name in contract.approvers if name not in roster):
                 return ExecutionReply(None, missing, "roster")

@@ -108,6 +108,7 @@ class ExecuteRun(Request[ExecutionReply], frozen=True):
     delegation: Delegation | None = None
     # Stands for the first probe: the node runs the job only if it offers itself up to this level.
     level_max: Level | None = None
+    user: str | None = None  # As in `RequestApproval`
 
     def get_first_node(self, approver: str) -> NodeId:
         return NodeId(approver, self.node_indexes.get(approver, 0))

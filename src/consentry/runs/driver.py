@@ -551,6 +551,7 @@ class Driver:
                 self._resources.environment.node.index,
                 delegation=delegation,
                 level_max=level_max,
+                user=get_other_user(contract, self.run),
             )
             self.unanswered_nodes.add(node)
             self._calling_nodes[node] = None

@@ -23,6 +23,10 @@ id, if any, as their subject.
 | `origin/<origin id>`                     | Contract id                                  |
 | `frame/<frame id>`                       | `StoredFrame`                                |
 | `slot/<contract>/<n>`                    | `SlotRecord`                                 |
+| `repin/<contract>/<slot>/<n>`            | `SlotRecord` that replaces a purged one      |
+| `recipient/user/<contract>/<run>`        | The run's user, if not the proposer          |
+| `closed/recipient/user/...`              | Why the policy refuses that user's run       |
+| `closed/quota/<requester>/<run>`         | The contract id and slot of that run id      |
 | `quota/<requester>/<run>`                | Daily byte limit at the run's admission      |
 | `window/<contract>/<end>`                | `SlotRecord` of that window's one run        |
 | `schedule/<contract>`                    | First `RunRecord`; open while it fires       |
@@ -231,6 +235,7 @@ class SlotRecord(Struct, frozen=True, omit_defaults=True):
     snapshots: dict[str, str]
     complete_through: dict[str, datetime] = {}  # Of those snapshots that have one
     child_id: str | None = None  # In a slot of a standing contract, which pins nothing
+    user: str | None = None  # Who has started the run, unless the contract names that user
 
 
 class PermitRecord(Struct, frozen=True):

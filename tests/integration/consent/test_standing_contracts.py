@@ -240,6 +240,9 @@ def test_further_run_of_an_ordinary_contract_names_its_user(alliance, analyst, o
         fetch_total(run := deputy.start_run(first.contract_id))
     releases = officer.iter_audit_records(kind="release", contract_id=first.contract_id)
     assert {r.contract.requester for r in releases if r.run_id == run.run_id} == {"bank_01/deputy"}
+    escrow = alliance.connect("bank_03", "auditor")
+    deliveries = escrow.iter_audit_records(kind="delivery", contract_id=first.contract_id)
+    assert {r.contract.requester for r in deliveries} == {"bank_01/analyst", "bank_01/deputy"}
     usage = officer.iter_audit_records(kind="release", contract_id=first.contract_id)
     assert {r.contract.requester for r in usage if r.run_id == first.run_id} == {"bank_01/analyst"}
 

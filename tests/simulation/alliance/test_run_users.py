@@ -80,7 +80,7 @@ async def start_run_as_rejected_user():
 
 def test_rules_see_the_user_of_a_further_run():
     assert not run_simulation(start_run_as_rejected_user())
-    edit = Edit("consent.approval.run_users:check_run_user", "key not in records", "True")
+    edit = Edit("consent.approval.run_users:_find_refusal_cause", "not proposers.is_approved", "1")
     with apply_mutation([edit]):
         assert run_simulation(start_run_as_rejected_user())
 

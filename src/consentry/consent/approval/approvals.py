@@ -272,7 +272,7 @@ class Approvals:
                 and assessment.proposal.is_approved
                 and not quota_wait
             ):
-                pin = self._create_pin(entry.contract, request.run_id, tables)
+                pin = self._create_pin(entry.contract, request.run_id, tables, request.user)
                 start_permit_write(assessment.proposal, pin)
             chosen = await resources.ledger.decide(records, appends)
             decision = decode(chosen[0].value, DecisionRecord)
@@ -290,9 +290,7 @@ class Approvals:
                 return "quota"
             return _create_approval(entry, 0, SlotRecord(request.run_id, {}), decision)
         if request.user is not None:
-            await check_run_user(
-                resources, self._renewals, entry, request.run_id, decision, has_user=True
-            )
+            await check_run_user(resources, self._renewals, entry, request.run_id, decision)
         slot, pin = await self._pin_run(entry, request, tables)
         create_pin = partial(self._create_successor_pin, entry, pin)
         pin = await replace_purged_pin(resources, entry, slot, pin, create_pin)
@@ -382,7 +380,7 @@ class Approvals:
         return tables
 
     def _create_pin(
-        self, contract: Contract, run_id: str, tables: dict[str, TableInfo]
+        self, contract: Contract, run_id: str, tables: dict[str, TableInfo], user: str | None = None
     ) -> SlotRecord:
         check_columns(self._resources.member, contract, tables)
         pinned = [tables[name] for name in contract.get_tables(self._resources.member)]
@@ -391,6 +389,7 @@ class Approvals:
             run_id,
             {table.name: table.snapshot_id for table in pinned},
             {table.name: table.complete_through for table in pinned if table.complete_through},
+            user=user,
         )
 
     async def _create_successor_pin(self, entry: SignedContract, purged: SlotRecord) -> SlotRecord:
@@ -470,7 +469,7 @@ class Approvals:
         proposals = [record]
         if may_pin and proposal.is_approved and not request.slot and not entry.contract.is_parent:
             # Sharing the round with the decision lets `_pin_run` find slot 0 already chosen.
-            pin = self._create_pin(entry.contract, request.run_id, tables)
+            pin = self._create_pin(entry.contract, request.run_id, tables, request.user)
             proposals.append(resources.create_record(get_slot_key(entry.contract_id, 0), pin))
         return proposals, appends
 
@@ -489,7 +488,7 @@ class Approvals:
             key = get_slot_key(entry.contract_id, slot)
             record: Record | None = resources.ledger.get_local(key)
             if record is None:
-                pin = self._create_pin(contract, request.run_id, tables)
+                pin = self._create_pin(contract, request.run_id, tables, request.user)
                 record = resources.create_record(key, pin)
                 resources.charge_records([contract.requester], [record])
                 (record,) = await resources.ledger.decide([record])

@@ -45,22 +45,13 @@ async def check_run_user(
     entry: SignedContract,
     run_id: str,
     approval: DecisionRecord,
-    *,
-    has_user: bool = False,
 ) -> None:
     """P1: raise `RefusedError` unless the policy treats the run's user as it treats the proposer.
 
     Permits and revocations know only the contract's approval, so the run can have no other terms.
     """
     contract, key = entry.contract, get_run_user_key(entry.contract_id, run_id)
-    has_user = has_user or resources.ledger.get_local(key) is not None
-    # This spares the usual contract a read. Its one run is another user's only after a withdrawal.
-    is_shared = has_colleagues(contract.requester, contract.requester_user, contract.recipients)
-    if not (has_user or (contract.max_runs > 1 and is_shared)):
-        return
     records = await resources.ledger.read([key, CLOSED_PREFIX + key])
-    if key not in records:
-        return
     if (closure := records.get(CLOSED_PREFIX + key)) is None:
         user = decode(records[key].value, str)
         if (cause := await _find_refusal_cause(renewals, entry, user, approval)) is None:

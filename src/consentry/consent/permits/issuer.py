@@ -123,7 +123,8 @@ class Permits:
             decision = await self._renewals.get_current_approval(entry, policy.version)
             # The guard stops a decision from before a hold, and this one that followed it unseen.
             await resources.hold.check_contract(peer.member, contract, decision.void_number)
-            await check_run_user(resources, self._renewals, entry, attempt.run_id, decision)
+            if pin is not None and pin.user is not None:
+                await check_run_user(resources, self._renewals, entry, attempt.run_id, decision)
             state = IssuerState(
                 decision=decision,
                 epoch=resources.hold.epoch,
