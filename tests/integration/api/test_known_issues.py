@@ -93,9 +93,6 @@ def test_driver_timeout_covers_the_submission(alliance):
         assert not has_resumed.is_set()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=consentry.InvalidContractError, reason="the value changes the filter's cast"
-)
 @pytest.mark.parametrize(
     ("filter_sql", "default", "limits", "value"),
     [
@@ -122,9 +119,6 @@ def test_standing_contract_accepts_a_value_within_its_limits(
     assert run.fetch_result(TIMEOUT_SECONDS)["iban"].to_pylist() == IBANS[1:]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=consentry.InvalidContractError, reason="the length joins the token class"
-)
 def test_filter_on_a_tokenized_column_may_have_a_length_literal(analyst):
     contract = create_contract(
         "SELECT iban FROM bank_02.payments WHERE left(iban, 2) = $country",
@@ -134,7 +128,6 @@ def test_filter_on_a_tokenized_column_may_have_a_length_literal(analyst):
     assert analyst.submit(contract).fetch_result(TIMEOUT_SECONDS)["iban"].to_pylist() == IBANS[1:]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the escrow detects the tokens")
 def test_rule_with_a_postcondition_approves_no_run_that_the_escrow_must_refuse(
     analyst, set_conditions
 ):

@@ -28,6 +28,9 @@ GUARDED_ADDITIONS: dict[str, str] = {
     "struct consentry.consent.approval.policies.PolicyVersion.previewed_ids": (
         "a node of version 6 approves each pending contract that a rule matches"
     ),
+    "NORMAL request RequestApproval.user": "version 6 takes the proposer for the run's user",
+    "NORMAL request ExecuteRun.user": "version 6 takes the proposer for the run's user",
+    "struct consentry.wire.records.SlotRecord.user": "version 6 applies the rules to the proposer",
     "NORMAL request CancelTask": "a node of version 6 finishes the task, and nobody reads it",
     "NORMAL response CancelTask": "a node of version 6 finishes the task, and nobody reads it",
     "NORMAL request GetScanBacklog": "a node of version 6 fails it, and so gets no scan task",
