@@ -17,7 +17,8 @@ from consentry.model.part_files import BLOCK_BYTES, INDEX_DIRECTORY_SUFFIX, comp
 from consentry.wire.storage import Blob
 
 _BLOB_ID_PATTERN = re.compile(r"[0-9a-f]{32}")
-# A file's modification time is this from the start of its first sync until that has succeeded.
+# A file's modification time is this from the start of its first sync until that has succeeded,
+# and then 0. A sync takes 50 times as long as hashing a small file, so none is repeated.
 _SYNC_STARTED_NS = 2_000_000_000
 
 
@@ -39,6 +40,8 @@ class BlobDirectory:
     def __init__(self, path: Path) -> None:
         path.mkdir(mode=0o700, parents=True, exist_ok=True)
         self.path = path
+        self._has_synced_entries = False  # Those of earlier boots
+        self._unsynced_ids: set[str] = set()  # Of the files whose entry may not be synced
 
     def get_path(self, blob_id: str) -> Path:
         if not _BLOB_ID_PATTERN.fullmatch(blob_id):
@@ -69,13 +72,16 @@ class BlobDirectory:
         return Blob(blob_id, path.stat().st_size, compute_checksums(path)[0])
 
     def verify(self, blob: Blob) -> VerifiedCopy | None:
-        """Sync and hash the file. Return None if it is missing or corrupt."""
+        """Hash the file, and sync it unless it is synced. Return None if missing or corrupt."""
         path = self.get_path(blob.blob_id)
         try:
-            if path.stat().st_mtime_ns == _SYNC_STARTED_NS:
-                return self._rewrite(blob)
-            _sync_file(path)
             fingerprint = _read_fingerprint(path)
+            if fingerprint.modified_at_ns == _SYNC_STARTED_NS:
+                return self._rewrite(blob)
+            if fingerprint.modified_at_ns:
+                self._unsynced_ids.add(blob.blob_id)
+                _sync_file(path)
+                fingerprint = _read_fingerprint(path)
         except FileNotFoundError:
             return None
         try:
@@ -86,7 +92,8 @@ class BlobDirectory:
             return None
         if checksum != blob.checksum:
             return None
-        self._sync_entries()
+        if blob.blob_id in self._unsynced_ids or not self._has_synced_entries:
+            self._sync_entry(blob.blob_id)
         return VerifiedCopy(fingerprint, block_checksums)
 
     def read_range(self, blob_id: str, offset: int, byte_count: int) -> bytes:
@@ -103,8 +110,9 @@ class BlobDirectory:
         if checksum != blob.checksum:
             return None
         _sync_file(temporary_path)
+        self._unsynced_ids.add(blob.blob_id)
         path = temporary_path.replace(self.get_path(blob.blob_id))
-        self._sync_entries()
+        self._sync_entry(blob.blob_id)
         return VerifiedCopy(_read_fingerprint(path), block_checksums)
 
     def write(self, blob: Blob, data: bytes) -> VerifiedCopy | None:
@@ -153,6 +161,7 @@ class BlobDirectory:
 
     def remove(self, file_name: str) -> None:
         (self.path / file_name).unlink(missing_ok=True)
+        self._unsynced_ids.discard(file_name)
         self.remove_orphaned_indexes(file_name)
 
     def remove_orphaned_indexes(self, blob_id: str) -> None:
@@ -188,12 +197,14 @@ class BlobDirectory:
                         file_sizes[name] = os.path.getsize(f"{directory}/{name}")
         return sizes
 
-    def _sync_entries(self) -> None:
+    def _sync_entry(self, blob_id: str) -> None:
         descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
         try:
             os.fsync(descriptor)
         finally:
             os.close(descriptor)
+        self._has_synced_entries = True
+        self._unsynced_ids.discard(blob_id)
 
 
 def append_bytes(path: Path, data: bytes) -> None:
