@@ -294,11 +294,15 @@ class PartStore:
         One whose own record is lost has only its blob and time.
         """
         uploads = {}
-        for record in self._ledger.list_open_local(BLOB_GROUP):
-            if (live := decode_value(record, LiveBlob)).expires_at is None:
-                upload = Upload(Part(live.blob, 0), (), record.time)
-                uploads[PART_PREFIX + live.blob.blob_id] = upload
+        async for page in self._ledger.iter_open_local(BLOB_GROUP):  # It also has every result.
+            for record in page:
+                if (live := decode_value(record, LiveBlob)).expires_at is None:
+                    upload = Upload(Part(live.blob, 0), (), record.time)
+                    uploads[PART_PREFIX + live.blob.blob_id] = upload
         records = {record.key: record for record in self._ledger.list_open_local(PART_GROUP)}
+        for key in uploads.keys() - records.keys():
+            if self._ledger.get_local(CLOSED_PREFIX + BLOB_PREFIX + uploads[key].part.blob.blob_id):
+                del uploads[key]  # It was deleted after its page.
         records |= await self._read_records(sorted(uploads.keys() - records.keys()))
         uploads |= {key: decode_value(record, Upload) for key, record in records.items()}
         return list(uploads.values())

@@ -2,11 +2,15 @@
 
 import asyncio
 import errno
+import os
 import shutil
+from collections import Counter
+from unittest import mock
 
 import pytest
 
 from consentry.ledger.interface import Record
+from consentry.ledger.storage.index import RecordIndex
 from consentry.model.errors import ConflictError
 from consentry.tables.blob_files import BlobDirectory
 from consentry.tables.replica import CHUNK_BYTES, ReadBlobChunk
@@ -139,3 +143,45 @@ def test_stopping_node_fetches_a_blob_that_it_has_missed(simulate):
         assert machines[2].list_files() == [blob.blob_id]
 
     simulate(run_scenario, node_count=3)
+
+
+def test_verification_after_a_restart_syncs_only_what_is_unsynced(tmp_path):
+    def count_syncs(files, blobs):
+        with mock.patch.object(os, "fsync", wraps=os.fsync) as fsync:
+            assert all(map(files.verify, blobs))
+        return fsync.call_count
+
+    files, blob_ids = BlobDirectory(tmp_path), [f"{index:032}" for index in range(20)]
+    for blob_id in blob_ids:
+        files.get_path(blob_id).write_bytes(b"part")
+    blobs = list(map(files.describe, blob_ids))
+    assert count_syncs(files, blobs[1:]) == 2 * 19  # Each file, and its directory entry
+    files = BlobDirectory(tmp_path)
+    assert count_syncs(files, blobs[1:]) == 1
+    with (
+        mock.patch.object(os, "fsync", side_effect=[None, OSError(errno.EIO, "injected")]),
+        pytest.raises(OSError, match="injected"),
+    ):
+        files.verify(blobs[0])
+    assert count_syncs(files, blobs) == 1  # The entry whose sync has failed
+
+
+def test_upkeep_of_tables_reads_stored_results_in_pages(simulate):
+    async def run_scenario(machines):
+        (machine,), row_counts, load_record = machines, Counter(), RecordIndex.load_record
+        await machine.load({"id": [0]})
+        for _ in range(20):
+            await machine.commit_blob(b"result", machine.get_time() + 3600)
+
+        def count_record(index, entry):
+            row_counts[machine.world.loop.step_count] += entry.key.startswith("blob/")
+            return load_record(index, entry)
+
+        with (
+            mock.patch("consentry.ledger.replicated._OPEN_PAGE_SIZE", 4),
+            mock.patch.object(RecordIndex, "load_record", count_record),
+        ):
+            await machine.process.create_task(machine.tables._retirement.delete_merged_parts())
+        assert max(row_counts.values()) == 4
+
+    simulate(run_scenario, node_count=1)
