@@ -4,6 +4,8 @@ import asyncio
 from dataclasses import replace
 from unittest import mock
 
+import pytest
+
 from consentry.contracts.table_rules import TableChange
 from consentry.escrow.store.objects import RESULT_GROUP, RETAINED_GROUP, SAVED_STEP_GROUP
 from consentry.wire.consent import Scope
@@ -160,7 +162,8 @@ def test_escrow_that_left_the_roster_is_reported_and_deletes_on_its_return():
     run_simulation(run_scenario())
 
 
-def test_objects_that_are_stored_after_their_deletion_are_deleted():
+@pytest.mark.parametrize("has_crash", [False, True])
+def test_objects_that_are_stored_after_their_deletion_are_deleted(has_crash):
     async def run_scenario():
         async with start_workload(0) as workload:
             escrow, delayed_records = get_machine(workload, ESCROW), []
@@ -179,6 +182,9 @@ def test_objects_that_are_stored_after_their_deletion_are_deleted():
             await workload.officers[OWNER].revoke(SCOPE)
             await asyncio.sleep(3 * REPETITION_SECONDS)
             await escrow.process.create_task(append(delayed_records))
+            if has_crash:
+                escrow.crash()
+                await workload.world.boot_all()
             await asyncio.sleep(10)
             assert not list_objects(workload)
             assert workload.world.storages[ESCROW].deleted_blob_ids

@@ -11,10 +11,12 @@ from consentry.consent.messages import DeleteDerivedData, ListDependencies, List
 from consentry.consent.resources.peers import PeerResources
 from consentry.escrow.store.object_store import ObjectStore, Withdrawal
 from consentry.escrow.store.objects import (
+    OBJECT_TYPES,
     RESULT_GROUP,
     RESULT_ORIGIN_TOPIC,
     RESULT_TOPIC,
     RETAINED_GROUP,
+    SAVED_STEP_GROUP,
     Origin,
     SavedStep,
     StoredObject,
@@ -55,6 +57,15 @@ class StoreRequests:
             f"{RESULT_GROUP}/", lambda item: self._observe_object(decode(item.value, StoredResult))
         )
         self._store.add_listener(self._observe_object)
+        random = resources.environment.random
+        resources.tasks.start(retry_while_unavailable(random, self._observe_stored_objects))
+
+    async def _observe_stored_objects(self) -> None:
+        """The previous boot may have ended before it deleted a late object."""
+        for group in (RESULT_GROUP, SAVED_STEP_GROUP, RETAINED_GROUP):
+            async for page in self._resources.ledger.iter_open_local(group):
+                for record in page:
+                    self._observe_object(decode(record.value, OBJECT_TYPES[group]))
 
     def _observe_object(self, item: StoredObject, exists: bool = True) -> None:
         """Delete what a node that was paused or cut off stores after its contract's deletion."""
