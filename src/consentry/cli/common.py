@@ -105,11 +105,11 @@ def get_profile_path() -> str | None:
     return click.get_current_context().meta.get("consentry.profile")
 
 
-def connect() -> "Client":
+def connect(**options: float) -> "Client":
     """Return a client for the selected profile. It is closed when the command ends."""
     from consentry.client.blocking import connect
 
-    return click.get_current_context().with_resource(connect(get_profile_path()))
+    return click.get_current_context().with_resource(connect(get_profile_path(), **options))
 
 
 def interrupt_on_sigterm() -> None:

@@ -13,6 +13,9 @@ if TYPE_CHECKING:
     from consentry.client.documents import Document
     from consentry.wire.api import PolicyPreview
 
+# A preview evaluates each unexpired approval, and `expected_effects` repeats it.
+_PREVIEW_TIMEOUT_SECONDS = 600.0
+
 _file_argument = click.argument("file", type=click.Path(path_type=Path))
 _yes_option = click.option("--yes", "is_confirmed", is_flag=True, help="Apply without a preview.")
 
@@ -50,7 +53,7 @@ def check(file: Path) -> None:
 @_file_argument
 def preview(file: Path) -> None:
     """Show the contracts that FILE would approve, reject and end. Applies nothing."""
-    effects = connect().preview_policy(file)
+    effects = _connect_for_preview().preview_policy(file)
     text = _describe_effects(effects) or "No waiting or approved contract is affected."
     print_result(effects, lambda: print_line(text))
 
@@ -66,7 +69,8 @@ def apply(file: Path, is_confirmed: bool) -> None:
     """
     from consentry.client.documents import encode_policy
 
-    client, content = connect(), encode_policy(file)
+    content = encode_policy(file)
+    client = connect() if is_confirmed else _connect_for_preview()
     base_version = effects_digest = None
     if not is_confirmed:
         base_version = _confirm_base_version(client, content)
@@ -92,7 +96,7 @@ def proposals() -> None:
 @_yes_option
 def approve(proposal_id: str, is_confirmed: bool) -> None:
     """Apply another officer's proposal, after the same preview as `apply`."""
-    client, effects_digest = connect(), None
+    client, effects_digest = connect() if is_confirmed else _connect_for_preview(), None
     for proposal in client.list_policy_proposals():
         if proposal.proposal_id == proposal_id and not is_confirmed:
             effects_digest = _confirm_effects(client, proposal.policy)
@@ -105,6 +109,12 @@ def approve(proposal_id: str, is_confirmed: bool) -> None:
 def reject(proposal_id: str) -> None:
     """Reject or withdraw a proposal. The current policy becomes a new version, which ends all."""
     _print_version(connect().reject_policy(proposal_id))
+
+
+def _connect_for_preview() -> "Client":
+    """Return a client with a long timeout, once the member has answered within the usual one."""
+    connect().get_policy()
+    return connect(timeout_seconds=_PREVIEW_TIMEOUT_SECONDS)
 
 
 def _confirm_base_version(client: "Client", content: bytes) -> int:

@@ -3,6 +3,8 @@
 import asyncio
 import json
 
+import pytest
+
 from tests.support.api.http_client import get_headers, open_connection
 from tests.support.api.stubs import wait_until
 
@@ -29,10 +31,18 @@ def create_slow_operation(events, seconds):
     return run_operation
 
 
-def test_listing_is_cancelled_when_its_client_disconnects(member):
+@pytest.mark.parametrize(
+    ("name", "path"),
+    [
+        ("list_runs", "/v1/runs"),
+        ("list_revocations", "/v1/revocations"),
+        ("preview", "/v1/revocations/preview?kind=purpose&name=fraud"),
+    ],
+)
+def test_listing_is_cancelled_when_its_client_disconnects(member, name, path):
     events = []
-    member.nodes[0].list_runs = create_slow_operation(events, 10)
-    abandon_request(member, events, "GET", "/v1/runs")
+    setattr(member.nodes[0], name, create_slow_operation(events, 10))
+    abandon_request(member, events, "GET", path)
     assert events == ["started", "cancelled"]
 
 

@@ -113,7 +113,7 @@ class RouteDispatcher:
             call, connection = self._call_handler(route, request, user), request.protocol
             assert isinstance(connection, ClientConnection)
             # Any other handler runs to its end, since it may be between two writes.
-            result = await (connection.run_until_lost(call) if route.is_paged_listing else call)
+            result = await (connection.run_until_lost(call) if route.is_cancellable else call)
         finally:
             self._open_request_counts[user.name] -= 1
         if isinstance(result, web.StreamResponse):

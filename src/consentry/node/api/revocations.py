@@ -30,7 +30,7 @@ async def revoke_scope(call: Call, body: RevokeRequest) -> RevocationStatus:
     )
 
 
-@router.route("GET", "/v1/revocations")
+@router.route("GET", "/v1/revocations", is_long_read=True)
 async def list_revocations(call: Call) -> list[RevocationStatus]:
     """List this member's revocations."""
     return await call.context.services.revocations.list_revocations(call.user)
@@ -43,7 +43,7 @@ async def get_revocation(call: Call, kind: ScopeKind, name: Name) -> RevocationS
     return await call.context.services.revocations.get_status(call.user, scope)
 
 
-@router.route("GET", "/v1/revocations/preview")
+@router.route("GET", "/v1/revocations/preview", is_long_read=True)
 async def preview_revocation(call: Call, kind: ScopeKind, name: Name) -> RevocationPreview:
     """Return what a revocation of the scope would stop now."""
     scope = await _create_scope(call, kind, name)

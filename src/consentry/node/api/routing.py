@@ -53,6 +53,7 @@ class Route:
     is_rate_limited: bool
     decides_outcome: bool  # Whether the handler passes its checks through `Call.outcome`
     has_open_query: bool  # Whether undeclared query parameters are ignored instead of refused
+    is_long_read: bool  # Whether the handler only reads, for a time that grows with the history
     request_media_type: str
     response_media_type: str
     parameters: dict[str, inspect.Parameter]  # Path and query parameters
@@ -60,8 +61,11 @@ class Route:
     response_type: Any
 
     @property
-    def is_paged_listing(self) -> bool:
-        return self.method == "GET" and get_origin(self.response_type) is Page
+    def is_cancellable(self) -> bool:
+        """Whether the handler ends with its client's connection."""
+        return self.is_long_read or (
+            self.method == "GET" and get_origin(self.response_type) is Page
+        )
 
 
 class Router:
@@ -79,6 +83,7 @@ class Router:
         is_rate_limited: bool = True,
         decides_outcome: bool = True,
         has_open_query: bool = False,
+        is_long_read: bool = False,
         request_media_type: str = JSON_MEDIA_TYPE,
         response_media_type: str = JSON_MEDIA_TYPE,
     ) -> Callable[[HandlerT], HandlerT]:
@@ -111,6 +116,7 @@ class Router:
                     is_rate_limited,
                     decides_outcome and method != "GET",
                     has_open_query,
+                    is_long_read,
                     request_media_type,
                     response_media_type,
                     parameters,
