@@ -47,3 +47,7 @@ def test_finished_record_is_archived(kind):
 def test_each_exemption_is_needed():
     assert exempt_kinds <= source_kinds
     assert not any(map(has_archived_kind, exempt_kinds))
+
+
+def test_old_snapshot_is_archived_without_further_table_changes():
+    assert is_archivable(Record(f"snapshot/{'0' * 32}", b"", 0.0), 2 * AGE_SECONDS_MIN, {}.get)

@@ -37,7 +37,8 @@ _VERSION_7_KINDS = frozenset(
 _TABLE_KINDS = frozenset(
     "catalog snapshot part retired event contention blob request intent".split()  # noqa: SIM905
 )
-_AGED_KINDS = _KINDS | _VERSION_7_KINDS
+# A deletion's snapshot lists every part, and a member may need years for a segment of changes.
+_AGED_KINDS = _KINDS | _VERSION_7_KINDS | {"snapshot"}
 _ARCHIVED_KINDS = _AGED_KINDS | _TABLE_KINDS
 # The sequences whose last key is read by a prefix without a digest. A match is that prefix.
 _match_sequence = re.compile(

@@ -1,0 +1,26 @@
+"""A command waits for a policy's preview for longer than for other requests."""
+
+import json
+from unittest import mock
+
+import pytest
+
+from consentry.client.session import DEFAULT_TIMEOUT_SECONDS, Session
+from consentry.devtools.preparation import DEFAULT_POLICY
+from tests.integration.api.test_stale_commands import run_command
+
+
+@pytest.fixture(scope="module")
+def alliance(create_module_alliance):
+    return create_module_alliance(bank_count=3, nodes_per_bank=1, synthetic_row_count=0)
+
+
+@pytest.mark.parametrize("command", ["preview", "apply"])
+def test_preview_has_a_long_timeout_once_the_member_has_answered(alliance, tmp_path, command):
+    path = tmp_path / "policy.json"
+    path.write_text(json.dumps(DEFAULT_POLICY))
+    with mock.patch.object(Session, "request", autospec=True, side_effect=Session.request) as spy:
+        assert run_command(alliance, "officer", "policy", command, path).exit_code == 0
+    timeouts = [(call.args[2], call.args[0].timeout_seconds) for call in spy.call_args_list]
+    assert timeouts[0] == ("/v1/policy", DEFAULT_TIMEOUT_SECONDS)
+    assert dict(timeouts)["/v1/policy/preview"] >= 10 * DEFAULT_TIMEOUT_SECONDS
