@@ -7,4 +7,4 @@
 - **Cost:** One local lookup per snapshot. The purge itself still reads all versions of those 65 days and names them to each escrow once:
   a result from before the previous purge can hold the newly purged rows, so it must be listed.
 - **Test:** `test_ledger_growth.py::test_purge_stores_only_the_snapshots_since_the_previous_one`
-- **Failed attempts:** None.
+- **Failed attempts:** That alone left 26 kB per purge. Each purge's snapshot lists all parts, and snapshots were archived only by their number. Now they are also archived by their age.

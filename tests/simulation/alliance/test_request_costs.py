@@ -286,3 +286,11 @@ def test_each_peer_request_has_a_case_or_an_exemption():
     assert exempt_names <= names
     missing_names = names - exempt_names - measure_costs(HISTORY_COUNTS[0]).request_names
     assert not missing_names, " ".join(sorted(missing_names))
+
+
+def test_each_route_that_only_scans_ends_with_its_connection():
+    costs = measure_costs(HISTORY_COUNTS[0])
+    names = {name for _, name in costs.peaks.keys() - costs.totals.keys()}
+    routes = [r for r in ROUTES if r.handler.__name__ in names and not r.decides_outcome]
+    assert len(routes) >= 3
+    assert [route.path for route in routes if not route.is_cancellable] == []

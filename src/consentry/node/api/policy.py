@@ -52,7 +52,13 @@ async def apply_policy(
     return _describe_version(applied)
 
 
-@router.route("POST", "/v1/policy/preview", roles=("officer", "auditor"), decides_outcome=False)
+@router.route(
+    "POST",
+    "/v1/policy/preview",
+    roles=("officer", "auditor"),
+    decides_outcome=False,
+    is_long_read=True,
+)
 async def preview_policy(call: Call, body: Policy) -> PolicyPreview:
     """Return the contracts that a policy would approve, reject and end, without applying it."""
     return await call.context.services.policy_previews.preview_policy(call.user, body)
