@@ -299,11 +299,14 @@ class PartStore:
                 if (live := decode_value(record, LiveBlob)).expires_at is None:
                     upload = Upload(Part(live.blob, 0), (), record.time)
                     uploads[PART_PREFIX + live.blob.blob_id] = upload
-        records = {record.key: record for record in self._ledger.list_open_local(PART_GROUP)}
-        for key in uploads.keys() - records.keys():
+        unlisted_keys = set(uploads)
+        async for page in self._ledger.iter_open_local(PART_GROUP):
+            uploads |= {record.key: decode_value(record, Upload) for record in page}
+            unlisted_keys.difference_update(record.key for record in page)
+        for key in sorted(unlisted_keys):
             if self._ledger.get_local(CLOSED_PREFIX + BLOB_PREFIX + uploads[key].part.blob.blob_id):
                 del uploads[key]  # It was deleted after its page.
-        records |= await self._read_records(sorted(uploads.keys() - records.keys()))
+        records = await self._read_records(sorted(unlisted_keys & uploads.keys()))
         uploads |= {key: decode_value(record, Upload) for key, record in records.items()}
         return list(uploads.values())
 

@@ -166,15 +166,15 @@ def test_verification_after_a_restart_syncs_only_what_is_unsynced(tmp_path):
     assert count_syncs(files, blobs) == 1  # The entry whose sync has failed
 
 
-def test_upkeep_of_tables_reads_stored_results_in_pages(simulate):
+def test_upkeep_of_tables_reads_results_and_parts_in_pages(simulate):
     async def run_scenario(machines):
         (machine,), row_counts, load_record = machines, Counter(), RecordIndex.load_record
-        await machine.load({"id": [0]})
-        for _ in range(20):
+        for value in range(20):
+            await machine.load({"id": [value]})
             await machine.commit_blob(b"result", machine.get_time() + 3600)
 
         def count_record(index, entry):
-            row_counts[machine.world.loop.step_count] += entry.key.startswith("blob/")
+            row_counts[machine.world.loop.step_count] += entry.key.startswith(("blob/", "part/"))
             return load_record(index, entry)
 
         with (
