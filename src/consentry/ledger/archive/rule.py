@@ -30,7 +30,7 @@ _VERSION_7_KINDS = frozenset(
     """
     unreported_deletion pending_deletion pending_erasure purge purged purge_acknowledged
     intermediate retained_input partial_output later_refusal renewal schedule standing_approved
-    witness witness_sent peer_witness peer_revocations
+    repin witness witness_sent peer_witness peer_revocations
     """.split()  # noqa: SIM905
 )
 # The records that every table change adds. They move by their number, whatever their age.
