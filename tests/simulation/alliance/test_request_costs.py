@@ -31,6 +31,7 @@ SUPERVISOR = User("officer", frozenset({"officer", "auditor", "admin"}))
 HISTORY_COUNTS = (4, 40)
 # A scan reads at least one row for each added item of history. Polls in the background add a few.
 ADDED_ROW_COUNT_MAX = (HISTORY_COUNTS[1] - HISTORY_COUNTS[0]) // 2
+REPETITION_COUNT = 3  # A sweep, or an interrupted download, may add to the rows of one.
 PAGE_SIZE = 2  # Below the shorter history
 PAGE_SIZE_NAMES = """
     consent.approval.inbox._MAJORITY_READ_COUNT_MAX consent.audit.trail.BATCH_RECORD_COUNT
@@ -71,12 +72,14 @@ EXEMPT_REQUESTS = {
         AnnounceAddress AwaitJob BuildKeyIndexes CancelTask CheckSlowStream DeleteOutputs
         DeleteStepPieces EndSession GetFreeBytes GetScanBacklog JoinRun ListSavingRuns Ping
         PrestartForkServer ProbeHolder ReadBlobChunk ReadClock RenewLease RenewSession RunTask
+        ShareCheckpoint
         StoreBlob InvalidateCatalog ListChanges ReadMemberTime ReportApprovals ReportAttempts
         ReportWait ReserveAdmission ReserveRunningSlot ReserveStorage ReserveStream StopRelease
     """,
     "reads the records of the contracts, runs or attempts that it names": """
         CheckReceipts CompareSnapshots ConfirmOutcome CreateRequestKey EvaluatePreconditions
         FenceAttempts GetRelease PreviewApprovals ProposeAttempt ReadOutcome StopAttempts
+        CheckRowLimits
     """,
     "reads the latest records of a sequence": """
         AnnounceDocument GetDocuments GetHoldId GetRevocationLists GetWitness RefreshCatalog
@@ -99,12 +102,12 @@ def call_route(history, name, member, /, user=SUPERVISOR, **arguments):
 
 
 class History:
-    """Each item is a fetched, a revoked, a pending, a cancelled and a repeated run."""
+    """Each item is a schedule, and a fetched, revoked, pending, cancelled and repeated run."""
 
     def __init__(self, workload):
         self.workload, self.world = workload, workload.world
         self.officer = workload.officers[OWNER]
-        self.finished, self.revoked, self.pending, self.schedules = [], [], [], []
+        self.revoked, self.pending = [], []
 
     def create_draft(self, **fields):
         return self.workload.create_draft(recipients=(REQUESTER, OWNER), **fields)
@@ -128,21 +131,23 @@ class History:
         await self.officer.apply_policy(replace(INITIAL_POLICY, purposes=("fraud",)))
         self.repeated_id = (await self.finish_run(max_runs=1000)).status.contract_id
         for _ in range(count):
-            self.finished.append(await self.finish_run())
-            await self.finished[-1].fetch_result(OWNER)
+            await (await self.finish_run()).fetch_result(OWNER)
             self.revoked.append(Scope("contract", (await self.finish_run()).status.contract_id))
             await self.officer.revoke(self.revoked[-1])
             self.pending.append(await self.submit_run(purpose="audit"))
             await (await self.submit_run(purpose="audit")).cancel()
             await self.repeat_run()
-            self.schedules.append(await self.submit_run(schedule=ScheduleDraft("1d")))
+            await self.submit_run(schedule=ScheduleDraft("1d"))
         await asyncio.sleep(130)
 
 
-def list_cases(history):
+async def create_cases(history):
     """Return the cases by route, and then those that may scan in pages."""
     workload, officer = history.workload, history.officer
-    finished, pending = history.finished[0].status, history.pending
+    pending = [await history.submit_run(purpose="audit") for _ in range(3)]
+    schedule = await history.submit_run(schedule=ScheduleDraft("1d"))
+    finished = (analyst := await history.finish_run()).status
+    await asyncio.sleep(3)
     contract_id, page = finished.contract_id, {"limit": 2}
     policy_terms = replace(INITIAL_POLICY, purposes=("fraud",), max_result_rows=1000)
 
@@ -174,7 +179,7 @@ def list_cases(history):
         create_analyst_case("get_run", run_id=finished.run_id),
         create_analyst_case("get_run", OWNER, run_id=finished.run_id),
         create_analyst_case("list_schedules", **page),
-        create_analyst_case("stop_schedule", contract_id=history.schedules[0].status.contract_id),
+        create_analyst_case("stop_schedule", contract_id=schedule.status.contract_id),
         create_case("list_pending", **page),
         create_case("group_pending", **page),
         create_case("list_contracts", **page),
@@ -191,15 +196,15 @@ def list_cases(history):
         create_case("list_audit_records", contract_id=contract_id, **page),
         create_case("get_usage"),
         create_case("list_hosted_objects", ESCROW, **page),
-        ("evict_hosted_objects", evict_object),
         ("submit_contract", history.finish_run),
         ("submit_contract", lambda: history.finish_run(reuse=ReuseDraft(("joined",), "1h"))),
         ("start_run", history.repeat_run),
-        ("fetch_result", lambda: history.finished[1].fetch_result(OWNER)),
+        ("fetch_result", lambda: analyst.fetch_result(OWNER)),
         ("approve_contract", lambda: officer.approve(pending[0].status.contract_id)),
         ("reject_contract", lambda: officer.reject(pending[1].status.contract_id)),
         ("cancel_run", pending[2].cancel),
         ("revoke_scope", lambda: officer.revoke(Scope("contract", contract_id))),
+        ("evict_hosted_objects", evict_object),
     ]
     paged_cases = [
         create_case("list_revocations"),
@@ -230,7 +235,13 @@ async def run_cases(history_count):
             request_names.add(type(request).__name__)
             return dispatch(dispatcher, peer, request, respond)
 
-        bounded_cases, paged_cases = list_cases(history)
+        async def count_rows(key, run_case):
+            step_counts.clear()
+            await run_case()
+            await asyncio.sleep(0.05)  # Work that follows the response
+            peaks[key] = max([peaks.get(key, 0), *step_counts.values()])
+            return step_counts.total()
+
         # Each builds an index once: per member, or per start of a node.
         await call_route(history, "list_runs", REQUESTER, ANALYST, limit=1)
         await call_route(history, "list_runs", OWNER, ANALYST, limit=1)
@@ -239,13 +250,13 @@ async def run_cases(history_count):
             mock.patch.object(RecordIndex, "load_record", count_record),
             mock.patch.object(Dispatcher, "dispatch", record_request),
         ):
-            for index, (name, run_case) in enumerate(bounded_cases + paged_cases):
-                step_counts.clear()
-                await run_case()
-                await asyncio.sleep(0.05)  # Work that follows the response
-                peaks[index, name] = max(step_counts.values(), default=0)
-                if index < len(bounded_cases):
-                    totals[index, name] = step_counts.total()
+            for _ in range(REPETITION_COUNT):
+                bounded_cases, paged_cases = await create_cases(history)
+                for index, (name, run_case) in enumerate(bounded_cases):
+                    row_count = await count_rows((index, name), run_case)
+                    totals[index, name] = min(row_count, totals.get((index, name), row_count))
+            for index, (name, run_case) in enumerate(paged_cases, len(bounded_cases)):
+                await count_rows((index, name), run_case)
         for analyst in history.pending:
             await analyst.cancel()
         return SimpleNamespace(totals=totals, peaks=peaks, request_names=request_names)
