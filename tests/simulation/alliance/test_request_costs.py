@@ -8,6 +8,8 @@ from functools import cache
 from types import SimpleNamespace
 from unittest import mock
 
+import pytest
+
 from consentry.ledger.requests import UNRECORDED
 from consentry.ledger.storage.index import RecordIndex
 from consentry.model.identity import User
@@ -70,16 +72,16 @@ EXEMPT_REQUESTS = {
     """,
     "answers from memory or from one file": """
         AnnounceAddress AwaitJob BuildKeyIndexes CancelTask CheckSlowStream DeleteOutputs
-        DeleteStepPieces EndSession GetFreeBytes GetScanBacklog JoinRun ListSavingRuns Ping
-        PrestartForkServer ProbeHolder ReadBlobChunk ReadClock RenewLease RenewSession RunTask
-        ShareCheckpoint
-        StoreBlob InvalidateCatalog ListChanges ReadMemberTime ReportApprovals ReportAttempts
-        ReportWait ReserveAdmission ReserveRunningSlot ReserveStorage ReserveStream StopRelease
+        DeleteStepPieces EndSession GetFreeBytes GetScanBacklog InvalidateCatalog JoinRun
+        ListChanges ListSavingRuns Ping PrestartForkServer ProbeHolder ReadBlobChunk ReadClock
+        ReadMemberTime RenewLease RenewSession ReportApprovals ReportAttempts ReportWait
+        ReserveAdmission ReserveRunningSlot ReserveStorage ReserveStream RunTask ShareCheckpoint
+        StopRelease StoreBlob
     """,
     "reads the records of the contracts, runs or attempts that it names": """
-        CheckReceipts CompareSnapshots ConfirmOutcome CreateRequestKey EvaluatePreconditions
-        FenceAttempts GetRelease PreviewApprovals ProposeAttempt ReadOutcome StopAttempts
-        CheckRowLimits
+        CheckReceipts CheckRowLimits CompareSnapshots ConfirmOutcome CreateRequestKey
+        EvaluatePreconditions FenceAttempts GetRelease PreviewApprovals ProposeAttempt ReadOutcome
+        StopAttempts
     """,
     "reads the latest records of a sequence": """
         AnnounceDocument GetDocuments GetHoldId GetRevocationLists GetWitness RefreshCatalog
@@ -225,6 +227,7 @@ async def run_cases(history_count):
         history, loop = History(workload), workload.world.loop
         await history.add_items(history_count)
         step_counts, request_names, totals, peaks = Counter(), set(), {}, {}
+        paged_totals = {}
         load_record, dispatch = RecordIndex.load_record, Dispatcher.dispatch
 
         def count_record(index, entry):
@@ -256,10 +259,12 @@ async def run_cases(history_count):
                     row_count = await count_rows((index, name), run_case)
                     totals[index, name] = min(row_count, totals.get((index, name), row_count))
             for index, (name, run_case) in enumerate(paged_cases, len(bounded_cases)):
-                await count_rows((index, name), run_case)
+                paged_totals[name] = await count_rows((index, name), run_case)
         for analyst in history.pending:
             await analyst.cancel()
-        return SimpleNamespace(totals=totals, peaks=peaks, request_names=request_names)
+        return SimpleNamespace(
+            totals=totals, paged_totals=paged_totals, peaks=peaks, request_names=request_names
+        )
 
 
 @cache
@@ -281,6 +286,13 @@ def test_no_case_reads_more_rows_at_ten_times_the_history():
         counts = {k: (n, vars(large)[field][k]) for k, n in vars(small)[field].items()}
         growing = {k: pair for k, pair in counts.items() if pair[1] > pair[0] + ADDED_ROW_COUNT_MAX}
         assert growing == {}, field
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it scans in pages")
+@pytest.mark.parametrize("name", ["list_revocations", "preview_policy", "purge"])
+def test_scan_reads_as_many_rows_at_ten_times_the_history(name):
+    small, large = (measure_costs(count).paged_totals[name] for count in HISTORY_COUNTS)
+    assert large <= small + ADDED_ROW_COUNT_MAX
 
 
 def test_each_route_has_a_case_or_an_exemption():
