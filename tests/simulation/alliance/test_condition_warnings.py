@@ -6,7 +6,13 @@ from unittest import mock
 import pytest
 
 from consentry.wire.contract import Conditions, DeliveryTerms
-from tests.simulation.alliance.test_conditions import RULE, apply_policy, submit_draft
+from tests.simulation.alliance.test_conditions import (
+    RULE,
+    apply_policy,
+    approve_contract,
+    submit_draft,
+)
+from tests.support.simulator.alliance import quota_scenarios
 from tests.support.simulator.alliance.attachment_scenarios import _run_attaching
 from tests.support.simulator.alliance.data import TABLES
 from tests.support.simulator.alliance.scenarios import start_workload
@@ -108,3 +114,16 @@ def test_owner_reviews_the_conditions_of_another_recipient(monkeypatch):
         assert run_simulation(scenario()) == ("approved", False)
     with apply_mutation([Edit("protocol.constraints:list_observers", "*recipients", "")]):
         assert run_simulation(scenario()) == ("approved", True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no owner reviews a contract twice")
+def test_row_limit_of_a_recipients_officer_does_not_refuse_the_run():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await apply_policy(workload.world, OWNERS[1], 1, rules=[])
+            analyst = await quota_scenarios.submit_draft(workload, **PARTITIONS)
+            await asyncio.sleep(5)
+            await approve_contract(workload.world, OWNERS[1], analyst.status.contract_id, ROW_LIMIT)
+            return await quota_scenarios.wait_for_outcome(workload, analyst)
+
+    assert run_simulation(run_scenario()).reason != "policy_violation"

@@ -188,3 +188,13 @@ def test_backlog_that_waits_for_a_byte_quota_continues_after_a_purge():
             return [status.state for status in page.items]
 
     assert run_simulation(run_scenario()) == ["ready"] * 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the silent node may run 0.6.0")
+def test_pinned_run_continues_after_a_purge_while_a_node_is_down():
+    async def run_scenario():
+        async with start_workload(0, (OWNER,)) as workload:
+            workload.world.list_machines(OWNER)[-1].crash()
+            return await wait_for_outcome(workload, await purge_while_waiting(workload))
+
+    assert run_simulation(run_scenario()).reason != "input_unavailable"

@@ -125,3 +125,10 @@ def test_approver_refuses_any_other_change_of_the_flows(fields):
     flows = replace(flows, fragments=(replace(flows.fragments[0], **fields),))
     with pytest.raises(InvalidContractError, match="other terms"):
         verify_child("parent", parent, replace(child, flows=flows))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=InvalidContractError, reason="the flows have NULL, no $Value"
+)
+def test_optional_filter_accepts_a_value_under_a_null_default():
+    assert_accepted("id FROM t WHERE $Value IS NULL OR code = $Value", None, "a")
