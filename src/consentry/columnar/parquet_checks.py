@@ -2,6 +2,7 @@
 
 import base64
 import datetime
+import operator
 import os
 import re
 from collections.abc import Iterator
@@ -65,6 +66,9 @@ def find_inexact_columns(path: str | os.PathLike[str]) -> dict[str, str]:
         }
         for field in filter(has_period_type, parquet.schema_arrow):
             descriptions[field.name] = "pandas periods"
+        for field in parquet.schema_arrow:  # Only Arrow reads this type from the metadata.
+            if "extension<arrow.bool8>" in str(field.type):
+                descriptions[field.name] = "Booleans that are stored as integers"
         for index, column in enumerate(parquet.schema):
             if column.physical_type == "FIXED_LEN_BYTE_ARRAY" and any(
                 "BYTE_STREAM_SPLIT" in parquet.metadata.row_group(group).column(index).encodings
@@ -153,6 +157,23 @@ def find_categorical_duration_types(
     }
 
 
+def read_range_indexes(path: str | os.PathLike[str]) -> dict[str, range]:
+    """Return the named index of a pandas frame if it is evenly spaced, and so has no column."""
+    with pyarrow.parquet.ParquetFile(path) as file:
+        schema, row_count = file.schema_arrow, file.metadata.num_rows
+    ranges = {
+        str(index["name"]): range(index["start"], index["stop"], index["step"])
+        for index in (schema.pandas_metadata or {}).get("index_columns", ())
+        if isinstance(index, dict) and index["name"] is not None
+    }
+    # Like pandas, ignore the metadata if another program has changed the number of rows.
+    ranges = {name: values for name, values in ranges.items() if len(values) == row_count}
+    for name in ranges.keys() & schema.names:
+        if not _is_range_column(path, name, values := ranges.pop(name)):
+            ranges["__index_level_0__"] = values  # As Arrow names any other such index
+    return ranges
+
+
 def exceeds_nanosecond_range(path: str | os.PathLike[str]) -> bool:
     """Return whether an INT96 timestamp lies outside the years 1677 to 2262."""
     with pyarrow.parquet.ParquetFile(path) as parquet:
@@ -174,6 +195,12 @@ def iter_leaf_types(data_type: pyarrow.DataType) -> Iterator[pyarrow.DataType]:
         yield data_type
     for index in range(data_type.num_fields):
         yield from iter_leaf_types(data_type.field(index).type)
+
+
+def _is_range_column(path: str | os.PathLike[str], name: str, values: range) -> bool:
+    with pyarrow.parquet.ParquetFile(path) as file:
+        cells = (cell for batch in file.iter_batches(columns=[name]) for cell in batch[0].tolist())
+        return all(map(operator.eq, cells, values))
 
 
 def _list_written_fields(

@@ -14,6 +14,7 @@ from consentry.columnar.parquet_checks import (
     check_page_checksums,
     find_inexact_columns,
     find_misdescribed_columns,
+    read_range_indexes,
 )
 from consentry.columnar.part_options import choose_part_options
 from consentry.contracts.table_rules import ROW_GROUP_SIZE, UNDETERMINED_TYPE, check_column_names
@@ -149,6 +150,7 @@ def contains_rows(
 def _check_values(path: str) -> None:
     check_page_checksums(path)
     descriptions = find_misdescribed_columns(path) | find_inexact_columns(path)
+    descriptions |= dict.fromkeys(read_range_indexes(path), "a pandas index without stored values")
     for name, description in descriptions.items():
         raise InvalidRequestError(
             f"column {name!r} of the part holds {description}, which would not be read exactly. "

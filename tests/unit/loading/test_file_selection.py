@@ -1,5 +1,7 @@
 """A directory or glob loads each of its files in one version, with its partitions' exact values."""
 
+import json
+
 import boto3
 import duckdb
 import polars
@@ -76,6 +78,69 @@ def test_s3_glob_omits_no_object(s3_endpoint):
     for pattern in ("**/*.csv", "*/*.csv", "*"):
         with pytest.raises(InvalidRequestError, match="empty component"):
             convert(f"s3://odd/a/{pattern}")
+
+
+@pytest.mark.parametrize(("bucket", "key"), [("dot", "./b"), ("dots", "../b"), ("deep", "x/./b")])
+def test_s3_key_with_a_dot_component_is_refused(s3_endpoint, bucket, key):
+    put_objects(bucket, {"t/a.csv": 1, "t/x/a.csv": 2, f"t/{key}.csv": 3})
+    for pattern in ("", "*", "**/*.csv", "*/*.csv"):
+        with pytest.raises(InvalidRequestError, match=r"has a \. or \.\. component"):
+            convert(f"s3://{bucket}/t/{pattern}")
+
+
+def test_hidden_name_with_an_equals_sign_is_skipped_unless_it_is_a_partition(tmp_path, s3_endpoint):
+    names = [
+        "_k=1/d=1.csv",
+        "_k=1/.d=1.csv.Ab12",
+        "_k=1/._d=1.csv",
+        "_k=1/_d=1.csv",
+        ".k=2/a.csv",
+    ]
+    numbers = {name: number for number, name in enumerate(names, 1)}
+    write_files(tmp_path, {name: f"n\n{number}\n" for name, number in numbers.items()})
+    put_objects("hidden", numbers)
+    for root in (tmp_path, "s3://hidden"):
+        assert {read_numbers(f"{root}/{item}") for item in ("", "*", "*/*", "**/*.csv")} == {"1"}
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["b._COPYING_", "b.filepart", "b.crdownload", "b.csv.6eF2a9B1", "b.csv.gz.x1", "b.csv_.gstmp"],
+)
+def test_partial_file_is_refused(tmp_path, name):
+    write_files(tmp_path, {"a.csv": "n\n1\n", name: "n\n2"})
+    with pytest.raises(InvalidRequestError, match="is a backup or unfinished"):
+        convert(tmp_path)
+    assert read_numbers(f"{tmp_path}/*.csv") == "1"
+
+
+@pytest.mark.parametrize("names", [["a.csv", "a.csv.1"], ["a.csv.aa", "a.csv.ab"], ["a.csv", "b"]])
+def test_numbered_or_uniformly_named_files_are_loaded(tmp_path, names):
+    assert read_numbers(write_files(tmp_path, dict.fromkeys(names, "n\n1\n"))) == "11"
+
+
+@pytest.mark.parametrize(
+    ("added", "removed", "is_loaded"),
+    [([1], [], True), ([1], [0], False), ([], [], False), (None, None, False)],
+)
+def test_databricks_directory_is_loaded_only_if_each_file_is_committed(
+    tmp_path, s3_endpoint, added, removed, is_loaded
+):
+    names = ["part-0-tid-7-a.csv", "part-0-tid-8-b.csv"]
+    files = dict.fromkeys(names, "n\n1\n") | {"_started_8": ""}
+    if added is not None:
+        commit = {"added": [names[i] for i in added], "removed": [names[i] for i in removed]}
+        files["_committed_8"] = json.dumps(commit)
+    write_files(tmp_path, files)
+    put_objects("databricks", {})
+    for name, text in files.items():
+        boto3.client("s3").put_object(Bucket="databricks", Key=f"{tmp_path.name}/{name}", Body=text)
+    for root in (tmp_path, f"s3://databricks/{tmp_path.name}/"):
+        if is_loaded:
+            assert read_numbers(root) == "11"
+        else:
+            with pytest.raises(InvalidRequestError, match="removed or uncommitted"):
+                convert(root)
 
 
 @pytest.mark.parametrize("has_requests", [False, True])

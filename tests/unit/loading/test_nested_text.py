@@ -239,3 +239,15 @@ def test_append_checks_the_items_of_the_tables_type():
 def test_fraction_of_an_interval_unit_is_exact_or_refused(text, expected):
     actual = load_value(pa.table({"v": [text]}), "INTERVAL", "v")
     assert actual == (("INTERVAL", [expected]) if expected else InvalidRequestError)
+
+
+@pytest.mark.parametrize("suffix", [":04", ",5", " 3 days", " ago", "0", "+01", ".5x", " PM"])
+@pytest.mark.parametrize("time", ["1:02:03", "1 day 01:02:03"])
+def test_interval_with_text_after_its_time_is_refused(time, suffix):
+    for sql_type, form in (("INTERVAL", "{}"), ("INTERVAL[]", "['{}']")):
+        accepted, refused = (
+            load_value(pa.table({"v": [form.format(text)]}), sql_type, "v")
+            for text in (time, time + suffix)
+        )
+        assert accepted[0] == sql_type
+        assert refused is InvalidRequestError

@@ -1,6 +1,7 @@
 from datetime import datetime
 from decimal import Decimal
 
+import pandas
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -10,6 +11,7 @@ from consentry.tables.parquet_tasks import describe_part
 from tests.unit.loading.conversion import convert
 
 INT96 = {"use_deprecated_int96_timestamps": True, "store_schema": False}
+BOOL8_FLAGS = pa.array([0, 2], pa.int8()).cast(pa.bool8())
 NANOSECONDS = pa.array([1_768_291_200_123_456_789, None], pa.timestamp("ns"))
 END_OF_TIME = pa.array([datetime(9999, 12, 31), None], pa.timestamp("us"))
 WIDE_TEXTS = ["12345678901234567.01", "-0.05", "100", "0"]
@@ -80,8 +82,25 @@ def test_page_with_a_failing_checksum_is_refused(write_file, options):
 
 
 @pytest.mark.parametrize(
-    "column", [pa.array([1], pa.duration("s")), pa.array([1], pa.decimal256(50, 2)), NANOSECONDS]
+    "column",
+    [
+        pa.array([1], pa.duration("s")),
+        pa.array([1], pa.decimal256(50, 2)),
+        NANOSECONDS,
+        BOOL8_FLAGS,
+        pa.StructArray.from_arrays([BOOL8_FLAGS], ["flag"]),
+    ],
 )
 def test_node_refuses_a_part_that_it_would_misread(write_file, column):
     with pytest.raises(InvalidRequestError, match=r"column 'v' .* would not be read exactly"):
         describe_part(str(write_file({"v": column}, use_deprecated_int96_timestamps=True)))
+
+
+def test_node_refuses_a_part_only_if_it_would_drop_a_named_index(tmp_path):
+    frame, path = pandas.DataFrame({"amount": [5, 6]}), tmp_path / "part.parquet"
+    frame.to_parquet(path)
+    assert describe_part(str(path)).row_count == 2
+    frame.set_index(pandas.RangeIndex(1001, 1003, name="id")).to_parquet(path)
+    with pytest.raises(InvalidRequestError, match=r"column 'id' .* a pandas index"):
+        describe_part(str(path))
+    assert convert(path)["id"] == ("BIGINT", ["1001", "1002"])

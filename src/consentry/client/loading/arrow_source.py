@@ -1,7 +1,6 @@
 """Exposes Parquet files and Arrow data as the source view, without altering a value."""
 
 import datetime
-import operator
 import uuid
 from collections.abc import Collection
 from dataclasses import replace
@@ -27,6 +26,7 @@ from consentry.columnar.parquet_checks import (
     find_zoned_int96_types,
     is_wide_decimal,
     iter_leaf_types,
+    read_range_indexes,
 )
 from consentry.model.errors import InvalidRequestError
 from consentry.model.sql import quote_literal
@@ -53,7 +53,6 @@ def read_parquet(workspace: Workspace, path: Path) -> tuple[pyarrow.Table, dict[
     descriptions = find_inexact_columns(path)
     # The key of a nested column may be the path of one of its leaves.
     inexact_names = {n for n in names for key in descriptions if f"{key}.".startswith(f"{n}.")}
-    inexact_names |= _find_bool8_columns(path)
     table = pyarrow.table({})
     problems: dict[str, str] = {}
     if exact_indexes := [index for index, name in enumerate(names) if name not in inexact_names]:
@@ -70,15 +69,9 @@ def read_parquet(workspace: Workspace, path: Path) -> tuple[pyarrow.Table, dict[
             arrays.insert(index, array)
     schema = pyarrow.schema(map(pyarrow.Field.with_name, fields, names))
     table = pyarrow.Table.from_arrays(arrays, schema=schema)
-    for name, values in _read_range_indexes(path).items():
+    for name, values in read_range_indexes(path).items():
         table = table.append_column(name, pyarrow.arange(values.start, values.stop, values.step))
     return table, {names.index(name): problem for name, problem in problems.items()}
-
-
-def _find_bool8_columns(path: Path) -> set[str]:
-    """Parquet stores `arrow.bool8` as integers, and only Arrow reads the type from the metadata."""
-    schema = pyarrow.parquet.read_schema(path)
-    return {field.name for field in schema if "extension<arrow.bool8>" in str(field.type)}
 
 
 def _read_inexact_columns(
@@ -116,7 +109,7 @@ def _read_inexact_columns(
 
 def open_parquet(workspace: Workspace, path: Path) -> Source:
     """Like `read_parquet`, but without a temporary copy if DuckDB reads every column."""
-    if find_inexact_columns(path) or _find_bool8_columns(path) or _read_range_indexes(path):
+    if find_inexact_columns(path) or read_range_indexes(path):
         table, problems = read_parquet(workspace, path)
         source = open_table(workspace, table, keeps_extensions=True)
         return replace(source, problems={**source.problems, **problems})
@@ -179,29 +172,6 @@ def open_table(
     return Source(
         table.column_names, text_indexes=indexes, decimal_indexes=indexes, problems=problems
     )
-
-
-def _read_range_indexes(path: Path) -> dict[str, range]:
-    """Return the named index of a pandas frame if it is evenly spaced, and so has no column."""
-    with pyarrow.parquet.ParquetFile(path) as file:
-        schema, row_count = file.schema_arrow, file.metadata.num_rows
-    ranges = {
-        str(index["name"]): range(index["start"], index["stop"], index["step"])
-        for index in (schema.pandas_metadata or {}).get("index_columns", ())
-        if isinstance(index, dict) and index["name"] is not None
-    }
-    # Like pandas, ignore the metadata if another program has changed the number of rows.
-    ranges = {name: values for name, values in ranges.items() if len(values) == row_count}
-    for name in ranges.keys() & schema.names:
-        if not _is_range_column(path, name, values := ranges.pop(name)):
-            ranges["__index_level_0__"] = values  # As Arrow names any other such index
-    return ranges
-
-
-def _is_range_column(path: Path, name: str, values: range) -> bool:
-    with pyarrow.parquet.ParquetFile(path) as file:
-        cells = (cell for batch in file.iter_batches(columns=[name]) for cell in batch[0].tolist())
-        return all(map(operator.eq, cells, values))
 
 
 def _convert_julian_dates(column: pyarrow.ChunkedArray) -> pyarrow.ChunkedArray:

@@ -17,6 +17,8 @@ LOSSY_TYPE_PATTERN = re.compile("INTERVAL|TIME WITH")  # Parquet stores only som
 INTERVAL_MILLISECONDS_MAX = 2**32 - 1  # The Parquet writer turns more hours into days.
 
 _EXACT_NUMBER_TYPE_IDS = INTEGER_TYPE_IDS | {"decimal", "hugeint", "uhugeint", "bignum"}
+# The cast ignores all that follows a time, and a third digit of its seconds.
+_INTERVAL_PATTERN = r"[^:]*(:\d\d?(:\d\d?(\.\d*)?)?\s*)?"
 NESTED_TYPE_IDS = frozenset({"list", "array", "map", "struct"})
 
 
@@ -64,6 +66,7 @@ def format_text_test(text: str, sql_type: DuckDBPyType, depth: int = 0) -> str:
         tests = [format_digits_test(text, f"TRY_CAST({text} AS {sql_type})")]
     elif sql_type.id == "interval":  # Parquet stores milliseconds.
         tests = [
+            f"regexp_full_match({text}, '{_INTERVAL_PATTERN}')",
             f"microsecond(TRY_CAST({text} AS INTERVAL)) % 1000 = 0",
             _format_milliseconds(f"TRY_CAST({text} AS INTERVAL)")
             + f" <= {INTERVAL_MILLISECONDS_MAX}",

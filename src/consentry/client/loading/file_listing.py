@@ -1,7 +1,9 @@
 """Lists the files of a directory, an S3 prefix or a glob. No file is omitted without an error."""
 
 import glob
+import json
 import os
+import re
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from fnmatch import fnmatchcase
 from itertools import takewhile
@@ -17,7 +19,16 @@ from consentry.model.errors import InvalidRequestError
 FileVersion = tuple[int, ...]
 
 _FILE_COUNT_MAX = 20_000
-_BACKUP_SUFFIXES = ("~", ".bak", ".old", ".orig", ".tmp", ".part", ".partial")
+_BACKUP_SUFFIXES = (
+    *("~", ".bak", ".old", ".orig", ".tmp", ".temp", ".part", ".partial", "._copying_"),
+    *(".filepart", ".crdownload", ".download", ".inprogress", ".incomplete", ".gstmp"),
+)
+_DATA_EXTENSION = r"\.(csv|tsv|txt|json|jsonl|ndjson|parquet)(\.(gz|gzip|bz2|zst|lz4|snappy))?"
+_DATA_NAME_PATTERN = re.compile(rf"{_DATA_EXTENSION}$", re.IGNORECASE)
+# Such as the random suffix of a download. A number or a date after the extension is none.
+_EXTENDED_NAME_PATTERN = re.compile(rf"{_DATA_EXTENSION}\.[^/]*[a-z][^/]*$", re.IGNORECASE)
+_TRANSACTION_ID_PATTERN = re.compile(r"-tid-(\d+)-")  # In the name of a file from Databricks
+_DOT_COMPONENTS = frozenset((".", ".."))
 
 
 class _Entry(NamedTuple):
@@ -45,10 +56,10 @@ def list_files(file_system: AbstractFileSystem, root: str, location: str) -> dic
         raise InvalidRequestError(
             f"{location} has over {_FILE_COUNT_MAX:,} files. Load them in parts"
         )
+    _check_finished_files(versions)
+    _check_committed_files(file_system, versions)
     first_names: dict[str, str] = {}
     for name, version in list(versions.items()):
-        if name.lower().endswith(_BACKUP_SUFFIXES):
-            raise InvalidRequestError(f"{name} is a backup or unfinished. Omit it with a glob")
         if not version:
             raise InvalidRequestError(f"{name} is a broken link or no regular file")
         real_name = name if isinstance(file_system, ArrowFSWrapper) else os.path.realpath(name)
@@ -60,6 +71,49 @@ def list_files(file_system: AbstractFileSystem, root: str, location: str) -> dic
             )
         del versions[name]
     return versions
+
+
+def _check_finished_files(names: Collection[str]) -> None:
+    """Refuse a known temporary suffix, and any other beside names that end with their format."""
+    other_names = [name for name in names if not _DATA_NAME_PATTERN.search(name)]
+    for name in other_names:
+        if name.lower().endswith(_BACKUP_SUFFIXES) or (
+            len(other_names) < len(names) and _EXTENDED_NAME_PATTERN.search(name)
+        ):
+            raise InvalidRequestError(f"{name} is a backup or unfinished. Omit it with a glob")
+
+
+def _check_committed_files(file_system: AbstractFileSystem, names: Collection[str]) -> None:
+    """Databricks keeps the files of failed and overwritten jobs until a VACUUM."""
+    paths = [PurePosixPath(name) for name in names]
+    directories = {path.parent for path in paths if _TRANSACTION_ID_PATTERN.search(path.name)}
+    for directory in sorted(directories):
+        siblings = {PurePosixPath(n).name for n in file_system.ls(str(directory), detail=False)}
+        commits = {
+            name: _read_commit(file_system, f"{directory}/{name}")
+            for name in siblings
+            if name.startswith("_committed_")
+        }
+        removed_names = {name for commit in commits.values() for name in commit.get("removed", ())}
+        for path in (path for path in paths if path.parent == directory):
+            is_committed = True
+            if match := _TRANSACTION_ID_PATTERN.search(path.name):
+                commit = commits.get(f"_committed_{match[1]}")
+                is_started = f"_started_{match[1]}" in siblings
+                is_committed = path.name in commit.get("added", ()) if commit else not is_started
+            if path.name in removed_names or not is_committed:
+                raise InvalidRequestError(
+                    f"{path} is removed or uncommitted according to the _committed_ files beside "
+                    "it. Run VACUUM on the directory in Databricks, or omit the file with a glob"
+                )
+
+
+def _read_commit(file_system: AbstractFileSystem, name: str) -> dict[str, set[str]]:
+    try:
+        commit = json.loads(file_system.cat_file(name))
+        return {key: set(commit.get(key, ())) for key in ("added", "removed")}
+    except (ValueError, AttributeError, TypeError):
+        raise InvalidRequestError(f"{name} is no complete commit file of Databricks") from None
 
 
 def _is_directory_alias(first: str, second: str) -> bool:
@@ -153,14 +207,15 @@ def _list_entries(
         entries = _iter_objects(file_system.fs, directory, is_recursive)
     else:
         entries = _iter_local_entries(directory)
-    return [
-        entry
-        for entry in entries
-        if not any(
-            part.startswith((".", "_")) and "=" not in part
-            for part in entry.path[len(directory) :].split("/")
-        )
-    ]
+    return [entry for entry in entries if not _is_hidden(entry, directory)]
+
+
+def _is_hidden(entry: _Entry, directory: str) -> bool:
+    """A partition's directory such as `_year=2026` is not hidden, and neither is a link to one."""
+    parts = entry.path[len(directory) :].split("/")
+    if entry.version and parts[-1].startswith("_"):
+        return True
+    return any(part.startswith(".") or (part.startswith("_") and "=" not in part) for part in parts)
 
 
 def _iter_local_entries(directory: str) -> Iterator[_Entry]:
@@ -180,8 +235,12 @@ def _iter_objects(s3: pyarrow.fs.FileSystem, prefix: str, is_recursive: bool) ->
     for entry in entries:
         if entry.is_file and "//" in entry.path:
             raise InvalidRequestError(f"cannot read {entry.path}: its key has an empty component")
-        if not is_recursive and not entry.path[len(prefix) :].strip("/"):
-            list(_iter_objects(s3, prefix, is_recursive=True))  # Raises for a key with `//`
+        relative_path = entry.path[len(prefix) :].strip("/")
+        has_dot_component = not _DOT_COMPONENTS.isdisjoint(relative_path.split("/"))
+        if entry.is_file and has_dot_component:
+            raise InvalidRequestError(f"cannot read {entry.path}: its key has a . or .. component")
+        if not is_recursive and (has_dot_component or not relative_path):
+            list(_iter_objects(s3, prefix, is_recursive=True))  # Raises for such a key
         elif not entry.is_file:
             yield _Entry(entry.path, True, ())
         # Hadoop marks a directory with an empty object.
