@@ -49,6 +49,7 @@ from consentry.wire.views import DecisionAction
 EVALUATION_VERSION = 3
 SAFE_FORM_VERSION = 2  # From this version on, an approval with a `min_group_size` has a safe form
 GROUP_GUARD_VERSION = 3  # From this version on, its plan measures each table that the size covers
+BARRED_ESCROW_VERSION = 3  # From this version on, a renewal adds no escrow that was ever revoked
 
 _PARAMETERS = "contract.parameters"
 _TEMPLATE_HASH = "contract.template_hash"

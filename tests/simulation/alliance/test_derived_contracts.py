@@ -22,6 +22,7 @@ from tests.support.simulator.alliance.dependency_scenarios import (
     reinstate_omitted_escrow,
     revoke_dependency,
     tighten_policy_of_dependency,
+    upgrade_after_adding_omitted_escrow,
 )
 from tests.support.simulator.alliance.ledger_limits import limit_ledger_operations
 from tests.support.simulator.alliance.scenarios import delay_requests, start_workload
@@ -45,6 +46,11 @@ def test_all_views_agree_under_a_stricter_policy(seed):
 @pytest.mark.parametrize("seed", range(len(OMISSION_CASES)))
 def test_no_renewal_adds_an_escrow_that_a_revocation_omitted(seed):
     run_simulation(reinstate_omitted_escrow(seed))
+
+
+@pytest.mark.parametrize("seed", range(len(OMISSION_CASES) // 2))
+def test_upgrade_drops_an_omitted_escrow_that_0_6_0_added(seed):
+    run_simulation(upgrade_after_adding_omitted_escrow(seed))
 
 
 @pytest.mark.parametrize("seed", range(6))

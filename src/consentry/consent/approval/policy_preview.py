@@ -127,7 +127,7 @@ class PolicyPreviews:
         renewals = {}
         for name, approval in approvals.items():
             contract = (await self._contracts.get_contract(name)).contract
-            renewals[name] = await self._validity.preview_renewal(contract, approval, policy)
+            renewals[name] = await self._validity.preview_renewal(name, contract, approval, policy)
         present = await self._validity.apply_to_dependencies(approvals, current)
         refusal = describe_refusal(renewals, contract_id)
         if describe_refusal(present, contract_id) is not None:

@@ -19,6 +19,7 @@ from consentry.model.encoding import decode
 from consentry.model.errors import RefusedError, UnavailableError
 from consentry.policy.document import Policy
 from consentry.policy.evaluation import (
+    BARRED_ESCROW_VERSION,
     GROUP_GUARD_VERSION,
     SAFE_FORM_VERSION,
 )
@@ -36,6 +37,7 @@ from consentry.wire.contract import Contract
 from consentry.wire.records import (
     DecisionRecord,
     ScopeGeneration,
+    get_sequence_key,
     get_sequence_number,
 )
 
@@ -239,6 +241,7 @@ class Renewals:
         self, entry: SignedContract, decision: DecisionRecord, *, has_new_uses: bool = False
     ) -> DecisionRecord:
         member = self._resources.member
+        decision = await self.drop_omitted_escrows(entry.contract_id, decision)
         assessment = await self._assess_renewal(
             entry, decision, is_by_officer=bool(decision.officers)
         )
@@ -257,6 +260,19 @@ class Renewals:
             entry.contract, assessment.policy, decision, proposal
         )
         return renew_approval(member, decision, proposal, assessment.revoked_scope)
+
+    async def drop_omitted_escrows(
+        self, contract_id: str, approval: DecisionRecord
+    ) -> DecisionRecord:
+        """Return `approval` without the once revoked escrows that an earlier release added."""
+        if approval.evaluation_version >= BARRED_ESCROW_VERSION:
+            return approval
+        key = get_sequence_key(get_decision_prefix(contract_id), 0)
+        if (record := (await self._resources.ledger.read([key])).get(key)) is None:
+            return approval  # It is the parent's, from which a child's first decision follows.
+        barred = list_barred_escrows(decode(record.value, DecisionRecord), approval)
+        escrows = tuple(escrow for escrow in approval.escrows if escrow not in barred)
+        return replace(approval, escrows=escrows)
 
     async def check_earlier_size(
         self, contract: Contract, policy: Policy, approval: DecisionRecord, proposal: DecisionRecord

@@ -132,6 +132,7 @@ class Validity:
 
     async def preview_renewal(
         self,
+        contract_id: str,
         contract: Contract,
         approval: DecisionRecord,
         policy: Policy,
@@ -140,6 +141,7 @@ class Validity:
     ) -> DecisionRecord:
         """Return the decision that would follow `approval` at its next use under `policy`."""
         member = self._resources.member
+        approval = await self._renewals.drop_omitted_escrows(contract_id, approval)
         note = describe_missing_officers(approval, policy, has_new_uses=has_new_uses)
         if approval.officers and not note:
             evaluation = await self._decisions.evaluate_for_officer(contract, policy)
@@ -199,7 +201,11 @@ class Validity:
         ):
             contract = await self._contracts.plans.add_current_uses(contract_id, contract)
         return await self.preview_renewal(
-            contract, approval, current.policy, has_new_uses=contract is not entry.contract
+            contract_id,
+            contract,
+            approval,
+            current.policy,
+            has_new_uses=contract is not entry.contract,
         )
 
     async def apply_to_dependencies(

@@ -6,14 +6,18 @@ Each seed selects one combination of a kind of contract, a policy change and a r
 import asyncio
 from dataclasses import replace
 from itertools import product
+from unittest import mock
 
 from msgspec import structs
 
+from consentry.consent.approval import decisions, renewals
 from consentry.escrow.store.objects import RESULT_GROUP, StoredResult
 from consentry.model.encoding import decode
+from consentry.protocol import approving
 from consentry.wire.attachments import AttachmentDraft
 from consentry.wire.consent import Scope
 from consentry.wire.parameter_limits import ParameterLimits
+from consentry.wire.records import DecisionRecord
 from tests.support.simulator.alliance.clients import call_any_node
 from tests.support.simulator.alliance.consents import create_policy
 from tests.support.simulator.alliance.data import TABLES
@@ -242,12 +246,60 @@ async def reinstate_omitted_escrow(seed):
         assert "distrusted or revoked each escrow" in ended.message
 
 
+async def upgrade_after_adding_omitted_escrow(seed):
+    """Release 0.6.0 has renewed the approval with the escrow that its first decision omitted."""
+    kind, approver, _ = OMISSION_CASES[2 * seed % len(OMISSION_CASES)]
+    async with start_workload(seed) as workload:
+        officer, scope = workload.officers[REVOKER], Scope(kind, OWNERS[0])
+        workload.may_reject = False
+        fields = {"run_parameters": _LIMITS} if approver == "standing" else {"max_runs": 9}
+        fields |= {"purpose": "research" if approver == "officer" else "fraud"}
+        draft = workload.create_draft(owners=(REVOKER,), escrows=(scope.name, ESCROW), **fields)
+        with (
+            mock.patch.object(decisions, "EVALUATION_VERSION", 2),
+            mock.patch.object(approving, "list_barred_escrows", return_value=[]),
+            mock.patch.object(renewals, "list_barred_escrows", return_value=[]),
+        ):
+            generation = await officer.revoke(scope)
+            first = await workload.run_analysis(draft)
+            await officer.reinstate(scope, generation)
+            await officer.apply_policy(replace(INITIAL_POLICY, max_result_rows=100))
+            assert await first.fetch_result(REQUESTER)
+        [machine] = workload.world.list_machines(REVOKER)
+        prefix = decisions.get_decision_prefix(first.status.contract_id)
+
+        def get_escrows():
+            return decode(machine.ledger.get_last_local(prefix).value, DecisionRecord).escrows
+
+        assert scope.name in get_escrows()
+        policy = create_policy(replace(INITIAL_POLICY, trusted_escrows=(scope.name,)))
+        preview = await _call_revoker(
+            workload, lambda node: node.policy_previews.preview_policy(OFFICER, policy)
+        )
+        status = (await _start_run(workload, first)).status
+        workload.world.require(scope.name not in get_escrows(), "P1", "an omitted escrow remains")
+        assert (status.state, status.escrow) == ("ready", ESCROW)
+        (ended,) = preview.ended.contracts
+        assert "distrusted or revoked each escrow" in ended.message
+        assert await first.fetch_result(REQUESTER)
+
+
 _DEPENDENCIES = "consent.approval.dependencies"
 MUTATIONS = {
     **group_mutations(
         reinstate_omitted_escrow,
         omitted_escrow_added=[
             Edit("protocol.approving:list_barred_escrows", "item.generation > 0", "False")
+        ],
+    ),
+    **group_mutations(
+        upgrade_after_adding_omitted_escrow,
+        omitted_escrow_outlasts_upgrade=[
+            Edit(
+                "consent.approval.renewals:Renewals.drop_omitted_escrows",
+                "escrow not in barred",
+                "True",
+            )
         ],
     ),
     **group_mutations(
