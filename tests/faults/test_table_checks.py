@@ -119,6 +119,20 @@ def test_violation_is_invalid(promise, change):
     assert script.get_states()[promise] == "invalid"
 
 
+@pytest.mark.parametrize(
+    ("byte_count", "closed_at", "expected_state"),
+    [(0, 111, "valid"), (1, 111, "invalid"), (None, 111, "invalid"), (0, 109, "invalid")],
+)
+def test_run_has_a_second_pin_only_if_a_purge_kept_all_rows_of_the_first(
+    byte_count, closed_at, expected_state
+):
+    script = TableScript()
+    release = script.set_snapshot(script.add_release("cases", 108), "append")
+    release.update(run_id="second", byte_count=byte_count)
+    release["details"].update(is_complete=False, closed_at=closed_at)
+    assert script.get_states()["P4"] == expected_state
+
+
 def test_receipt_does_not_cover_the_same_step_at_another_escrow():
     script = TableScript()
     script.add_event("saved_step", 13, object_id="step", piece_ids=["later_piece"])

@@ -5,7 +5,12 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from tests.faults.checker.dataset import ATTACHED_AMOUNTS, PooledTables, format_partitioned_query
-from tests.faults.checker.table_changes import check_case_result, check_table_changes, reads_cases
+from tests.faults.checker.table_changes import (
+    check_case_result,
+    check_table_changes,
+    is_empty_release_of_purged_rows,
+    reads_cases,
+)
 from tests.faults.checker.verdict import Verdict
 
 _THREAD_COUNT = 8
@@ -40,7 +45,12 @@ def check_results(history):
         for (bank, table, _), records in history.group_entries(
             analysis.releases, "bank", "table", "run_id"
         ).items():
-            if len({record["details"]["snapshot_id"] for record in records}) > 1:
+            snapshot_ids = {
+                record["details"]["snapshot_id"]
+                for record in records
+                if not is_empty_release_of_purged_rows(history, record)
+            }
+            if len(snapshot_ids) > 1:
                 verdict.violations.append(f"{key}: {bank} released several snapshots of {table}")
         groups = history.group_entries(fetches, *(["bank"] if analysis.partition_banks else []))
         source = history.find_attached_run(analysis) or analysis

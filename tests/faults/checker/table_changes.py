@@ -34,6 +34,21 @@ def check_table_changes(history, verdict):
                 verdict.violations.append(f"{record['bank']} sent {record['key']} after a purge")
 
 
+def is_empty_release_of_purged_rows(history, record):
+    """A stream that a purge stopped before its first byte does not prevent a second pin."""
+    details = record["details"]
+    if record.get("byte_count") != 0 or details.get("is_complete") is not False:
+        return False
+    changes = [e for e in history.list_entries("change_table") if e["bank"] == record["bank"]]
+    return any(
+        change.get("snapshot_id") == details["snapshot_id"]
+        and purge["kind"] == "purge"
+        and change["start"] < purge["start"] < details["closed_at"] + history.clock_skew_seconds
+        for change in changes
+        for purge in changes
+    )
+
+
 def check_case_result(history, analysis, result, start, end):
     """Return the violations of a run that pinned its snapshots between `start` and `end`."""
     terms, loads = analysis.terms, []
