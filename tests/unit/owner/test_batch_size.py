@@ -65,6 +65,16 @@ def test_other_scans_keep_full_batches(paths, batch_sizes, sql, part_count):
     assert batch_sizes[0][0] == database.BATCH_ROW_COUNT
 
 
+@pytest.mark.parametrize("part_indexes", [(0, 1, 2, 3), (1, 2, 3, 0), (1, 0, 2, 0, 3)], ids=str)
+def test_narrow_rows_beside_wide_parts_keep_full_batches(paths, batch_sizes, part_indexes):
+    selected = [paths[index] for index in part_indexes]
+    table = read_scan(plan_scan("SELECT id, body FROM alliance.t", *selected))
+    row_counts = [WIDE_ROW_COUNT if index else NARROW_ROW_COUNT for index in part_indexes]
+    assert table["id"].to_pylist() == [value for count in row_counts for value in range(count)]
+    assert len(batch_sizes) <= 2 * len(part_indexes)
+    assert max(byte_count for _, byte_count in batch_sizes) <= 64 << 20
+
+
 @pytest.mark.xfail(strict=True, reason="a footer counts each value of a dictionary once")
 def test_repeated_wide_values_are_exported_in_bounded_batches(tmp_path, batch_sizes):
     path = tmp_path / "part"

@@ -13,7 +13,7 @@ from consentry.contracts.description import describe_scan_failure
 from consentry.ir.scan_sql import format_row_count, format_scan
 from consentry.ir.scans import OWNER_PARAMETER, ScanSpec, list_parameters
 from consentry.model.errors import RefusalReason, RefusedError, UnavailableError
-from consentry.owner.scan.batch_size import compute_batch_row_count
+from consentry.owner.scan.batch_size import split_by_row_width
 from consentry.owner.scan.lookups import open_indexed_source
 from consentry.owner.scan.tokens import format_token_query
 from consentry.streams.buckets import encode_buckets, format_bucket_query
@@ -34,16 +34,24 @@ def iter_bucket_segments(
     scan: Scan, member: str, is_compressed: bool
 ) -> Iterator[tuple[int, EncodedSegment]]:
     """Yield each segment after its bucket, which is 0 if the scan has no `bucket_hash`."""
+    spec, bucket_hash = scan.spec, scan.bucket_hash
+    with hide_engine_errors(spec, member):
+        for selected, row_count in split_by_row_width(scan):
+            with _open_reader(selected, member, row_count) as reader:
+                yield from encode_buckets(reader, bucket_hash, is_compressed, spec.is_unordered)
+
+
+@contextlib.contextmanager
+def _open_reader(scan: Scan, member: str, row_count: int) -> Iterator[pyarrow.RecordBatchReader]:
     spec, bucket_hash, values = scan.spec, scan.bucket_hash, get_parameter_values(scan, member)
     names = spec.parameters.union(bucket_hash.parameters if bucket_hash else ())
-    with hide_engine_errors(spec, member), open_indexed_source(scan, values) as (cursor, source):
+    with open_indexed_source(scan, values) as (cursor, source):
         sql, subkeys = format_token_query(format_scan(spec, source), scan)
         values, names = values | subkeys, names.union(subkeys)
         sql = format_bucket_query(sql, bucket_hash)
         sql = format_exact_query(cursor, sql, values, spec.columns, is_lossless=True)
-        row_count = compute_batch_row_count(scan)
         with database.open_scan_reader(cursor, sql, values, names, row_count) as reader:
-            yield from encode_buckets(reader, bucket_hash, is_compressed, spec.is_unordered)
+            yield reader
 
 
 def count_rows(scan: Scan, member: str) -> int:
