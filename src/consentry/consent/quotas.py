@@ -89,6 +89,7 @@ class ReserveStream(Request[Verdict], frozen=True):
     stream_id: str
     byte_count: float
     limit: float
+    bytes_max: float  # If the estimate `byte_count` is wrong
 
 
 def is_scheduled(contract: Contract) -> bool:
@@ -315,7 +316,7 @@ class Quotas:
             raise RunningQuotaError(f"{requester} is at its quota of max_running")
 
     async def reserve_stream(
-        self, contract: Contract, run_id: str, stream_id: str, byte_count: float
+        self, contract: Contract, run_id: str, stream_id: str, byte_count: float, bytes_max: float
     ) -> None:
         """Wait while open streams may use up the daily bytes, and raise if they have."""
         resources, requester, verdict = self._resources, contract.requester, "wait"
@@ -325,7 +326,7 @@ class Quotas:
             admission = await resources.find_record(_get_admission_key(run_id, requester))
             if (limit := _get_run_byte_limit(quota, admission)) == math.inf:
                 return
-            request = ReserveStream(run_id, stream_id, byte_count, limit)
+            request = ReserveStream(run_id, stream_id, byte_count, limit, bytes_max)
             if (verdict := await call_quota_node(resources, request)) == "exhausted":
                 await self._policies.get_policy()  # The local replica may lack a higher limit.
                 if self._find_quota(requester) != quota:
@@ -373,6 +374,7 @@ class Quotas:
                         request.limit,
                         get_time(),
                         self._released_bytes.get_run_sum(request.run_id),
+                        request.bytes_max,
                     )
                     if verdict != "wait":
                         return verdict

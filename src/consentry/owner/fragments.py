@@ -35,6 +35,7 @@ from consentry.wire.records import PermitSet, ReleaseClosure, ReleaseRecord
 from consentry.workers.interface import OutgoingStream, Scan
 
 _VALUE_BYTES_MIN = 8  # That an estimate assumes
+_STREAM_BOUND_BYTES_MIN = 16 << 20  # Computed values can make a small table's output large
 
 
 def _estimate_reserved_bytes(scan: Scan) -> float:
@@ -45,9 +46,17 @@ def _estimate_reserved_bytes(scan: Scan) -> float:
     if estimate.is_lookup:  # It is small, and nothing that the escrow sees may derive from it.
         return 0.0
     output_row_count = byte_count / (_VALUE_BYTES_MIN * max(len(scan.spec.columns), 1))
+    return max(byte_count, _estimate_unfiltered_bytes(scan) * min(output_row_count / row_count, 1))
+
+
+def _estimate_unfiltered_bytes(scan: Scan) -> float:
+    """Return the size of all columns of the candidate parts, which no sample affects."""
+    if (estimate := scan.estimate) is None:
+        return scan.estimate_output_bytes()
+    if estimate.is_lookup:
+        return 0.0
     parts = tuple(compress(scan.parts, estimate.row_counts))
-    all_rows_bytes = replace(scan, parts=parts, estimate=None).estimate_output_bytes()
-    return max(byte_count, all_rows_bytes * min(output_row_count / row_count, 1.0))
+    return replace(scan, parts=parts, estimate=None).estimate_output_bytes()
 
 
 class FragmentSender:
@@ -141,11 +150,9 @@ class FragmentSender:
             guard = list(dict.fromkeys(guard + retained.guard))
             stream_id = resources.environment.create_id()
             if not estimates and self._quotas.limits_released_bytes(contract.requester):
-                estimated_bytes = await stream.run_until_reset(self._estimate_bytes(request, scans))
+                sizes = await stream.run_until_reset(self._estimate_bytes(request, scans))
                 await stream.run_until_reset(
-                    self._quotas.reserve_stream(
-                        contract, attempt.run_id, stream_id, estimated_bytes
-                    )
+                    self._quotas.reserve_stream(contract, attempt.run_id, stream_id, *sizes)
                 )
             records = [
                 self._releases.create_record(
@@ -175,11 +182,18 @@ class FragmentSender:
                 else:
                     await stream.send(retained.scans, retained.keys)
 
-    async def _estimate_bytes(self, request: ReleaseRequest, scans: Sequence[Scan]) -> float:
+    async def _estimate_bytes(
+        self, request: ReleaseRequest, scans: Sequence[Scan]
+    ) -> tuple[float, float]:
+        """Return the stream's expected size, and its size if every candidate row passes."""
+        share = 1.0
         if (buckets := request.buckets) is not None:
-            scan = await self._resources.engine.estimate_scan(scans[0])
-            return _estimate_reserved_bytes(scan) * len(buckets.buckets) / buckets.bucket_count
-        return sum(map(_estimate_reserved_bytes, scans))
+            scans = [await self._resources.engine.estimate_scan(scans[0])]
+            share = len(buckets.buckets) / buckets.bucket_count
+        return (
+            share * sum(map(_estimate_reserved_bytes, scans)),
+            max(share * sum(map(_estimate_unfiltered_bytes, scans)), _STREAM_BOUND_BYTES_MIN),
+        )
 
     def _list_key_receivers(self, contract: Contract, plan: Plan, name: str) -> tuple[str, ...]:
         flows = (flow for flow in plan.key_flows if flow.source_fragment == name)

@@ -59,6 +59,29 @@ def test_every_run_finishes_far_below_the_limit():
     assert release_runs(0, 200, [1, 2], estimate_factor=1) == (600, 200)
 
 
+def count_granted_streams(reservations, run_name, estimated_bytes, bytes_max):
+    verdicts = [
+        reservations.reserve_stream(key, key, estimated_bytes, 0, LIMIT, 0.0, 0, bytes_max)
+        for key in (f"{run_name}{index}" for index in range(1000))
+    ]
+    return verdicts.count("granted")
+
+
+@pytest.mark.parametrize(
+    ("estimated_bytes", "bytes_max", "expected"),
+    [(1, 5, 1000), (0, 100, 100), (200, 100, 50), (1, LIMIT, STREAM_COUNT_MAX)],
+)
+def test_streams_wait_only_if_open_ones_can_use_the_limit(estimated_bytes, bytes_max, expected):
+    granted_count = count_granted_streams(ReleaseReservations(), "a", estimated_bytes, bytes_max)
+    assert granted_count == expected
+
+
+def test_small_streams_do_not_wait_for_selective_scans_of_large_tables():
+    reservations = ReleaseReservations()
+    assert count_granted_streams(reservations, "large", 10, LIMIT) == STREAM_COUNT_MAX
+    assert count_granted_streams(reservations, "small", 1, 5) == 1000
+
+
 def test_stream_without_a_closure_is_freed_after_its_run():
     reservations = ReleaseReservations()
     assert reservations.reserve_stream("a", "a/0", LIMIT, 0, LIMIT, 0.0) == "granted"
