@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from consentry.model.encoding import encode
-from consentry.model.errors import UnavailableError
 from consentry.owner.scan import cache as scan_cache
 from consentry.workers.handle import Worker
 from tests.integration.engine.test_transfers import read_values
@@ -68,42 +67,15 @@ def test_concurrent_and_later_runs_share_the_parts_inside_their_windows(
         assert list(map(scanned_paths.count, paths)) == [4, 1, 1]
 
 
-def test_damaged_output_is_scanned_again(run_scenario, scanned_paths):
+@pytest.mark.parametrize("earlier_hit_count", [0, 2])
+def test_damaged_output_is_scanned_again(run_scenario, scanned_paths, earlier_hit_count):
     @run_scenario()
     async def _(escrow, owner):
         paths = write_parts(owner)
-        await check_window(escrow, owner, paths, 0)
-        data = list_cached_outputs(owner)[0]
-        os.pwrite(data.file.fileno(), b"damage", data.segments[0].byte_count // 2)
-        await check_window(escrow, owner, paths, 0)
-        assert len(scanned_paths) == 4
-
-
-def test_output_is_verified_once_per_interval(run_scenario, scanned_paths, monkeypatch):
-    verified = []
-    monkeypatch.setattr(scan_cache, "verify_segments", verified.append)
-
-    @run_scenario()
-    async def _(escrow, owner):
-        paths = write_parts(owner)
-        for _ in range(4):
-            await check_window(escrow, owner, paths, 0)
-        assert len(verified) == 3
-        monkeypatch.setattr(scan_cache, "_VERIFICATION_INTERVAL_SECONDS", 0.0)
-        await check_window(escrow, owner, paths, 0)
-        assert len(verified) == 6
-
-
-def test_damage_after_a_verification_fails_only_one_stream(run_scenario, scanned_paths):
-    @run_scenario()
-    async def _(escrow, owner):
-        paths = write_parts(owner)
-        for _ in range(2):
+        for _ in range(1 + earlier_hit_count):
             await check_window(escrow, owner, paths, 0)
         data = list_cached_outputs(owner)[0]
         os.pwrite(data.file.fileno(), b"damage", data.segments[0].byte_count // 2)
-        with pytest.raises(UnavailableError, match="fails its checksum"):
-            await check_window(escrow, owner, paths, 0)
         await check_window(escrow, owner, paths, 0)
         assert len(scanned_paths) == 4
 

@@ -6,7 +6,6 @@ The cache authorizes nothing: a stream reads it only after its own release is lo
 import asyncio
 import contextlib
 import io
-import math
 import os
 import shutil
 from collections.abc import Iterator
@@ -26,8 +25,6 @@ from consentry.workers.messages import SegmentFile
 _ENTRY_BYTES_MIN = 1 << 20  # Each entry holds a descriptor
 _IDLE_TIMEOUT_SECONDS = 900.0
 _SWEEP_INTERVAL_SECONDS = 2.0
-# The sender verifies every segment anyway. A check here only spares a stream its failure.
-_VERIFICATION_INTERVAL_SECONDS = 60.0
 # Most filters have a value that no later run repeats. Other outputs outlive theirs by this long.
 _REUSABLE_EXTENSION_SECONDS = 600.0
 
@@ -38,7 +35,6 @@ class _Entry:
     part_paths: list[str]
     used_at: float
     is_reusable: bool  # It has no filter, or has had a hit
-    verified_at: float = -math.inf
 
     @property
     def byte_count(self) -> int:
@@ -79,15 +75,12 @@ class ScanCache:
         self.hit_count = 0
 
     async def open_output(self, key: str | None) -> SegmentFile | None:
-        """Return an output, whose file the caller closes. Its reader must verify each segment."""
+        """Return a verified output, whose file the caller closes."""
         if key is None or (entry := self._entries.get(key)) is None:
             return None
         entry.used_at, entry.is_reusable = asyncio.get_running_loop().time(), True
-        if entry.used_at - entry.verified_at > _VERIFICATION_INTERVAL_SECONDS:
-            if await _is_intact(entry.data):
-                entry.verified_at = entry.used_at
-            else:
-                self._delete_entry(key)
+        if not await _is_intact(entry.data):
+            self._delete_entry(key)
         if self._entries.get(key) is not entry:
             return None
         self.hit_count += 1
@@ -120,11 +113,6 @@ class ScanCache:
             yield
         finally:
             self._running.pop((key, is_bulk)).set()
-
-    def expire_verifications(self) -> None:
-        """Verify each output at its next use, since a reader has found a corrupt file."""
-        for entry in self._entries.values():
-            entry.verified_at = -math.inf
 
     def clear(self) -> None:
         self._evict_entries(0)

@@ -167,8 +167,6 @@ class Stream:
         try:
             await write_rows()
         except ConsentryError as error:
-            if isinstance(error, CorruptFileError):
-                self._server.scanners.cache.expire_verifications()
             # Only this node can act on a damaged file. The peer tries another replica.
             is_corrupt = isinstance(error, CorruptPartError | CorruptFileError)
             reported = UnavailableError(str(error)) if is_corrupt else error
