@@ -38,8 +38,8 @@ then made a peer list the rest of the period. The simulation showed this only on
 4 MiB, and all is still freed after 20 s without a write. A busy node holds an estimated 3 MB more of keys. Idle memory was not measured again.
 
 **Verification.** The sender verifies each segment that it reads, so no damaged byte leaves. The node's check only spares a stream its failure, and reads
-cold pages off the sender's loop. It now runs at an output's first reuse, and then once a minute. Damage within that minute fails the streams that read the output,
-as damage to a spool does, and makes the node verify every output at its next use.
+cold pages off the sender's loop. For a time it ran at an output's first reuse, and then once a minute. Damage within that minute failed the streams that read the output,
+so that change [was undone](bugs/damaged_cache_repeats_releases.md).
 
 ## Not kept, or not tried
 

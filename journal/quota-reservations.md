@@ -22,7 +22,7 @@ No size is known when a run is proposed. A bound from the tables' sizes would se
 fails when small runs precede large ones. So each reservation is made at the first point that has a size:
 
 - **A stream** reserves the owner's estimate before its release is logged, and waits while open streams may use up the rest. It reserves at least 1/32 of the limit, so
-  that wrong estimates add at most 32 streams. Reserving per run would deadlock: a large run holds one owner's estimate while it waits for all others.
+  that wrong estimates add at most 32 streams, [unless its parts are smaller](bugs/byte_quota_caps_open_streams.md). Reserving per run would deadlock: a large run holds one owner's estimate while it waits for all others.
   The plain estimate assumes 20 bytes per text, and let four streams of 21.6 MB pass a limit of 60 MB, so each row counts with all its columns, at the Arrow size that the files suggest. The files' own size let five pass; the guess that a replica lacked the new policy was wrong.
   If every run that has begun could finish, the excess would grow with their number, so one may.
 - **A result** reserves its exact size before it is stored. A run that loses this race has had its inputs released in vain, as it had before.

@@ -37,7 +37,7 @@ analyses have. A workload whose large analyses never read the same columns twice
 
 The key has the fragment's syntax tree without the proved comparisons, the parts with their checksums, the declared columns, the bucket hash and the
 encoding. It is made by clearing the fields that cannot matter, so a new field of a scan becomes part of the key unless somebody decides otherwise.
-A spool file lived for seconds, and a cached one can live for hours, so the node verified its checksums at every use. That took about a tenth of the node process's CPU time in a wave, and [now happens once a minute](busy-owner-cpu.md).
+A spool file lived for seconds, and a cached one can live for hours, so the node verifies its checksums at every use. That takes about a tenth of the node process's CPU time in a wave. Verifying once a minute [was undone](bugs/damaged_cache_repeats_releases.md).
 
 ## Eviction
 

@@ -40,8 +40,8 @@ class ReleaseReservations:
         """`released_bytes` is the size of the closed streams, and `run_bytes` that of the run's.
 
         Both come from the ledger, so they outlast a failover and the gap between two attempts.
-        `bytes_max` is the stream's size if its estimate `byte_count` is wrong. No open stream counts
-        with more than that or its own estimate, so a small stream does not wait for uncertain ones.
+        `bytes_max` is the stream's size if its estimate `byte_count` is wrong. No open stream
+        counts with more than that or its own estimate, so a small one waits for no uncertain one.
         """
         if stream_id in self._streams:
             return "granted"
