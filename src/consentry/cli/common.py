@@ -112,6 +112,15 @@ def connect(**options: float) -> "Client":
     return click.get_current_context().with_resource(connect(get_profile_path(), **options))
 
 
+def connect_for_scan(timeout_seconds: float = 600.0) -> "Client":
+    """Return a client for requests that read all approvals or revocations.
+
+    The member must first answer one request within the usual timeout.
+    """
+    connect().get_user()
+    return connect(timeout_seconds=timeout_seconds)
+
+
 def interrupt_on_sigterm() -> None:
     """Make SIGTERM unwind the command like Ctrl-C, so that its temporary files are removed."""
     signal.signal(signal.SIGTERM, signal.default_int_handler)

@@ -6,15 +6,12 @@ from typing import TYPE_CHECKING
 
 import click
 
-from consentry.cli.common import Group, connect, print_line, print_result
+from consentry.cli.common import Group, connect, connect_for_scan, print_line, print_result
 
 if TYPE_CHECKING:
     from consentry.client.blocking import Client
     from consentry.client.documents import Document
     from consentry.wire.api import PolicyPreview
-
-# A preview evaluates each unexpired approval, and `expected_effects` repeats it.
-_PREVIEW_TIMEOUT_SECONDS = 600.0
 
 _file_argument = click.argument("file", type=click.Path(path_type=Path))
 _yes_option = click.option("--yes", "is_confirmed", is_flag=True, help="Apply without a preview.")
@@ -53,7 +50,7 @@ def check(file: Path) -> None:
 @_file_argument
 def preview(file: Path) -> None:
     """Show the contracts that FILE would approve, reject and end. Applies nothing."""
-    effects = _connect_for_preview().preview_policy(file)
+    effects = connect_for_scan().preview_policy(file)
     text = _describe_effects(effects) or "No waiting or approved contract is affected."
     print_result(effects, lambda: print_line(text))
 
@@ -70,7 +67,7 @@ def apply(file: Path, is_confirmed: bool) -> None:
     from consentry.client.documents import encode_policy
 
     content = encode_policy(file)
-    client = connect() if is_confirmed else _connect_for_preview()
+    client = connect() if is_confirmed else connect_for_scan()
     base_version = effects_digest = None
     if not is_confirmed:
         base_version = _confirm_base_version(client, content)
@@ -96,7 +93,7 @@ def proposals() -> None:
 @_yes_option
 def approve(proposal_id: str, is_confirmed: bool) -> None:
     """Apply another officer's proposal, after the same preview as `apply`."""
-    client, effects_digest = connect() if is_confirmed else _connect_for_preview(), None
+    client, effects_digest = connect() if is_confirmed else connect_for_scan(), None
     for proposal in client.list_policy_proposals():
         if proposal.proposal_id == proposal_id and not is_confirmed:
             effects_digest = _confirm_effects(client, proposal.policy)
@@ -109,12 +106,6 @@ def approve(proposal_id: str, is_confirmed: bool) -> None:
 def reject(proposal_id: str) -> None:
     """Reject or withdraw a proposal. The current policy becomes a new version, which ends all."""
     _print_version(connect().reject_policy(proposal_id))
-
-
-def _connect_for_preview() -> "Client":
-    """Return a client with a long timeout, once the member has answered within the usual one."""
-    connect().get_policy()
-    return connect(timeout_seconds=_PREVIEW_TIMEOUT_SECONDS)
 
 
 def _confirm_base_version(client: "Client", content: bytes) -> int:

@@ -8,6 +8,7 @@ import click
 from consentry.cli.common import (
     Command,
     connect,
+    connect_for_scan,
     format_time,
     get_console,
     limit_option,
@@ -65,11 +66,11 @@ def revoke(
     continue waiting.
     """
     scope = _select_scope(scope)
-    client = connect()
     if is_preview:
-        preview = client.preview_revocation(**scope)
+        preview = connect_for_scan().preview_revocation(**scope)
         print_result(preview, lambda: _print_preview(preview))
         return
+    client = connect()
     with get_console(stderr=True).status("Closing open permits"):
         status = client.revoke(
             reason=reason, timeout_seconds=timeout_seconds, in_advance=in_advance, **scope
@@ -89,7 +90,7 @@ def reinstate(**scope: Any) -> None:
 @click.command(cls=Command)
 def revocations() -> None:
     """List this member's revocations."""
-    statuses = connect().list_revocations()
+    statuses = connect_for_scan().list_revocations()
     headers = ("Scope", "State", "Recorded", "By", "Waiting for")
     rows = (
         (

@@ -32,10 +32,11 @@ from tests.simulation.alliance.test_pending_runs import (
     count_requests,
     submit_pending_runs,
 )
+from tests.support.simulator.alliance.alliance import Alliance, use_hash_signatures
 from tests.support.simulator.alliance.clients import call_any_node
 from tests.support.simulator.alliance.scenarios import start_workload
 from tests.support.simulator.alliance.users import OFFICER, Analyst
-from tests.support.simulator.alliance.workload import ESCROW, OWNERS, REQUESTER
+from tests.support.simulator.alliance.workload import ESCROW, MEMBERS, OWNERS, REQUESTER, Workload
 from tests.support.simulator.runner import run_simulation
 
 OWNER = OWNERS[0]
@@ -148,6 +149,26 @@ def test_scope_of_an_approval_without_index_records_is_known(kind):
             assert status.state == "acknowledged"
 
     run_simulation(run_scenario())
+
+
+def test_revocation_after_finalize_waits_for_no_scan_of_the_approvals():
+    async def run_scenario():
+        workload = Workload(Alliance(0, dict.fromkeys(MEMBERS, 1)))
+        workload.world.is_upgrading = True
+        await workload.set_up()
+        await workload.run_analysis(workload.create_draft())
+        version = Record(get_sequence_key(ACTIVE_VERSION_PREFIX, 7), b"", 0.0)
+        await append_records(workload, [version])
+        await asyncio.sleep(2)
+
+        async def revoke_unknown_purpose(node):
+            with pytest.raises(NotFoundError):
+                await node.revocations.revoke(OFFICER, Scope("purpose", "misspelled"))
+
+        assert (await count_rows(call_owner(workload, revoke_unknown_purpose)))["coverage"] == 0
+
+    with use_hash_signatures():
+        run_simulation(run_scenario())
 
 
 def test_run_reads_as_many_slots_after_ten_times_the_runs():

@@ -20,6 +20,7 @@ from consentry.wire.records import (
     CoverageRecord,
     ReviewRecord,
 )
+from consentry.wire.versions import ACTIVE_VERSION_PREFIX
 
 _COMPLETION_KEY = "migrated/scope_index"
 _INDEX_VERSION = 7  # Each node of a member with this active version writes the index.
@@ -32,11 +33,21 @@ class ScopeIndex:
         self._scans = TaskIndex[None](resources.tasks)
 
     def start(self) -> None:
+        self._start_scan()
+        # The final scan follows `upgrade finalize`, so that no revocation waits for it.
+        self._resources.ledger.add_listener(ACTIVE_VERSION_PREFIX, lambda _: self._start_scan())
+
+    def _start_scan(self) -> None:
         resources = self._resources
         has_approvals = resources.ledger.get_last_local(f"{ESCROW_USE_TOPIC}/") is not None
         if has_approvals or resources.ledger.count_open_local(REVIEW_GROUP):
             random = resources.environment.random
-            resources.tasks.start(retry_while_unavailable(random, self.add_missing_records))
+            resources.tasks.start(retry_while_unavailable(random, self._scan_until_current))
+
+    async def _scan_until_current(self) -> None:
+        await self.add_missing_records()
+        if self._resources.versions.get_active_version() >= _INDEX_VERSION:
+            await self.add_missing_records()  # The first call may have joined an earlier scan.
 
     async def is_used(self, scope: Scope) -> bool:
         """Return whether an approval or review with `scope` was still unexpired today."""
