@@ -163,6 +163,8 @@ class MemberDocuments:
     async def _announce(self, member: str, document: MemberInfo) -> None:
         resources = self._resources
         backoff = Backoff(resources.environment.random, 0.1, _RETRY_SECONDS_MAX)
+        loop = asyncio.get_running_loop()
+        fetch_at = loop.time() + _RETRY_SECONDS_MAX
         while self._roster_store.get_own_document() == document:
             if member not in resources.environment.roster or self._has_confirmed(member, document):
                 return
@@ -175,6 +177,9 @@ class MemberDocuments:
                     return  # The comparison was with its successor.
                 await call_member(resources.transport, member, request, affinity=_AFFINITY)
                 return await resources.ledger.append([resources.create_record(key, None)])
+            if loop.time() >= fetch_at:  # If both members have moved, only a third knows where to.
+                self._start_fetch(member)
+                fetch_at = loop.time() + _RETRY_SECONDS_MAX
             await backoff.sleep()
 
     def _has_confirmed(self, member: str, document: MemberInfo) -> bool:

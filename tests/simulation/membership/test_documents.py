@@ -239,3 +239,20 @@ def test_witnesses_list_the_revocations_of_earlier_releases(monkeypatch):
     edit = Edit("node.migrations:migrate_unlisted_revocations", "if entries:", "if False:")
     with apply_mutation([edit]), pytest.raises(Violation, match="was lost"):
         run_simulation(lose_revocation_of_earlier_release(monkeypatch))
+
+
+def test_members_that_cannot_reach_each_other_get_their_documents_from_a_third():
+    """The simulator has no addresses, so cut links stand for two members that have both moved."""
+
+    async def run_scenario():
+        world = (await start_alliance(0, {})).world
+        await asyncio.sleep(60)  # Each member also fetches all documents once after its start.
+        [first], [second] = world.list_machines(OWNER), world.list_machines(ESCROW)
+        world.network.cut_links |= {(first.node, second.node), (second.node, first.node)}
+        identities = [world.identities[name].add_keys(()) for name in (OWNER, ESCROW)]
+        await asyncio.gather(*(publish_document(world, identity) for identity in identities))
+        await asyncio.sleep(120)
+        assert get_document(world, ESCROW, OWNER) == identities[0].info
+        assert get_document(world, OWNER, ESCROW) == identities[1].info
+
+    run_simulation(run_scenario())
