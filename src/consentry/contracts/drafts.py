@@ -44,7 +44,7 @@ _CONTRACT_TEXT_LENGTH_MAX = 4 * DOCUMENT_BYTES_MAX
 
 
 class _ParameterDocument(msgspec.Struct, forbid_unknown_fields=True):
-    value: Any
+    value: Any = None  # `convert_document` omits a null
 
 
 def load_draft(path: str | Path) -> ContractDraft:
@@ -88,6 +88,8 @@ def draft_to_document(draft: ContractDraft) -> dict[str, Any]:
 def parse_parameter(name: str, text: str) -> Any:
     """Return the value that the YAML `text` has under `parameters` in a contract file."""
     with reraise_as(InvalidContractError, f"parameters.{name[:80]}"):
+        if not text.strip():  # As from an unset shell variable
+            raise InvalidRequestError("has no value; write null, or '' for empty text")
         # In a document of its own, a number would be read as JSON and not by the YAML rules.
         document = load_document(f"value: {text}")
         if ignored_text := find_ignored_text(f"value: {text}"):

@@ -50,3 +50,9 @@ def test_parameter_with_text_that_yaml_omits_is_refused(text):
 )
 def test_parameter_keeps_a_sign_that_is_part_of_its_text(text, expected):
     assert load_values({"ref": text}) == {"ref": expected}
+
+
+def test_parameter_is_null_only_if_its_text_says_so():
+    assert load_values({"ref": "null"}) == {"ref": None}
+    with pytest.raises(InvalidContractError, match=r"parameters\.ref: has no value"):
+        load_values({"ref": ""})

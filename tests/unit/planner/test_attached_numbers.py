@@ -115,3 +115,53 @@ def test_other_comparisons_are_accepted(condition):
 def test_remedy_for_a_decimal_keeps_the_spelling(number):
     with pytest.raises(InvalidContractError, match="write its header as score::VARCHAR"):
         find_draft_checks(create_request(f"SELECT p.id FROM {P} JOIN {S} ON p.account = {number}"))
+
+
+def create_parameter_request(sql, sql_type):
+    types = (("Number", sql_type), ("numbers", f"{sql_type}[]"), ("n", "INTEGER"))
+    return PlanRequest((("sql", sql),), (PAYEES,), types)
+
+
+@pytest.mark.parametrize("sql_type", ["INTEGER", "BIGINT", "DOUBLE", "DECIMAL(20,0)"])
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "account = $number",
+        "$NUMBER <> trim(account)",
+        "account IN ($number, 1)",
+        "account = (SELECT $number)",
+        "account = coalesce($number, 0) AND round(id, $n) > 0",
+        "nullif(account, $number) IS NULL",
+        "CASE account WHEN $number THEN true END",
+        "EXISTS (FROM (VALUES (1), ($number)) v(a) WHERE a = account)",
+        "EXISTS (FROM unnest($numbers) v(a) WHERE a = account)",
+        "EXISTS (WITH w AS (SELECT $number AS a) FROM w WHERE a = account)",
+        "len(list_filter($numbers, lambda x: x = account)) > 0",
+        "EXISTS (FROM range($n) WHERE account = greatest(0, $number))",
+        "quantile_cont(id, $n) OVER () > 0 AND account = greatest(0, $number)",
+    ],
+)
+def test_conversion_of_text_to_match_a_parameter_is_refused_in_a_draft(condition, sql_type):
+    request = create_parameter_request(f"SELECT {condition} FROM {P}", sql_type)
+    create_plan(request)  # An approved contract still runs.
+    with pytest.raises(InvalidContractError, match=r"the number \$number.*pass a string"):
+        find_draft_checks(request)
+
+
+@pytest.mark.parametrize(
+    ("condition", "sql_type"),
+    [
+        ("account = $number AND account = ANY($numbers)", "VARCHAR"),
+        ("account = $number::VARCHAR", "INTEGER"),
+        ("account = $number::VARCHAR", "DOUBLE"),
+        ("TRY_CAST(account AS BIGINT) = $number", "INTEGER"),
+        ("id = $number AND code = 5411", "INTEGER"),
+        ("substr(account, 1, $n) = code AND length(account) = $number", "INTEGER"),
+        ("substr(account, 1, $n) = 47", "INTEGER"),
+        ("code = 5411 AND EXISTS (FROM unnest($numbers) v(a) WHERE a = id)", "INTEGER"),
+        ("CASE WHEN code = 1 THEN id END > $number", "INTEGER"),
+    ],
+)
+def test_other_uses_of_a_parameter_are_accepted(condition, sql_type):
+    sql = f"SELECT id FROM {P} WHERE {condition} LIMIT $n"
+    find_draft_checks(create_parameter_request(sql, sql_type))

@@ -1,6 +1,6 @@
-"""Refuses a comparison that converts a text column to match an attachment's numbers.
+"""Refuses a comparison that converts a text column to match attached numbers or a number parameter.
 
-A list of digit-only accounts is inferred as numbers, so 47110815 would also match '0047110815'.
+Digit-only accounts are inferred as numbers, so 47110815 would also match '0047110815'.
 A decimal or a float need not print as its CSV file spells it, so its text is only concatenated with
 other text, for display.
 """
@@ -13,7 +13,7 @@ from typing import Literal, NamedTuple, NoReturn
 from consentry.dialect.bound_expressions import convert_type
 from consentry.dialect.bound_plans import convert_plan
 from consentry.dialect.database import Json
-from consentry.dialect.syntax import replace_nodes
+from consentry.dialect.syntax import iter_nodes, replace_nodes
 from consentry.ir.expressions import Expression, UnsupportedError
 from consentry.ir.plan import ATTACHED_SCHEMA
 from consentry.ir.relations import (
@@ -27,10 +27,12 @@ from consentry.ir.relations import (
     Relation,
     Scan,
     SetOperation,
+    Values,
     WorkingTable,
     list_relations,
 )
 from consentry.model.errors import InvalidContractError
+from consentry.planner.frontend.parameters import SAMPLE_PREFIX
 from consentry.planner.frontend.requests import AnalyzedQuery
 
 _IMPLICIT_CAST = "__implicit_text_cast"
@@ -47,6 +49,7 @@ _COMPUTING_FUNCTIONS = frozenset(("+", "-", "*", "/", "//", "%", "sum", "avg", "
 # A pattern, such as '%.00' for round amounts, can rely on the scale of the type.
 _ACCEPTED_TESTS = ("IS NULL", "IS NOT NULL", "~~", "!~~")
 _PRINTING_BODY_PATTERN = re.compile(f'{_PRINTING_CAST}|"concat"|"to_json"')  # Of a lambda
+_SAMPLE_PATTERN = re.compile(rf"{SAMPLE_PREFIX}\d+")
 _TEXT_PATTERN = re.compile("VARCHAR|JSON")
 _TEXT_TYPE_PATTERN = re.compile(rb"\b(N?VARCHAR|TEXT|STRING|(BP|N)?CHAR|CHARACTER)\b", re.I)
 _BOUND_FRACTION_PATTERN = re.compile("'(DECIMAL|FLOAT|DOUBLE)'")
@@ -56,13 +59,20 @@ _NUMBER_PATTERN = re.compile(r"\b(U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DECIMAL|F
 
 
 _OriginKind = Literal[
-    "text", "converted", "attached_number", "printed", "copied_number", "copied_text", "label"
+    "text",
+    "converted",
+    "attached_number",
+    "parameter",
+    "printed",
+    "copied_number",
+    "copied_text",
+    "label",
 ]
 _TEXT_KINDS = ("text", "printed", "copied_text", "label")
 
 
 class _Origin(NamedTuple):
-    """A column from which a value derives.
+    """A column, or a number `parameter`, from which a value derives.
 
     `converted` is text that the binder cast to a number, and `printed` is an attached number that
     was cast to text from a type with a fraction. Of those, `copied_number` is a value of the source
@@ -85,7 +95,8 @@ def check_attached_numbers(query: AnalyzedQuery) -> None:
         for column in table.columns
         if table.owner == ATTACHED_SCHEMA and _NUMBER_PATTERN.search(column.type)
     }
-    if not numbers:
+    parameters = _find_number_parameters(query)
+    if not numbers and not parameters:
         return
     sql = bound.form.sql.encode()
     cast_ids = [id(node) for node in bound.plan_nodes if _is_implicit_cast(node, sql)]
@@ -98,10 +109,38 @@ def check_attached_numbers(query: AnalyzedQuery) -> None:
         plan = replace_nodes(bound.plan, marks | dict.fromkeys(cast_ids, _mark_implicit_cast))
         root = convert_plan(plan, bound.tables)
     except UnsupportedError:
-        if cast_ids:
+        if cast_ids and numbers:
             _refuse_comparison(query.name, "of a column", " or ".join(numbers), not inexact_names)
+        if cast_ids:
+            _refuse_parameter(
+                query.name, "of a column", " or ".join(sorted({*parameters.values()}))
+            )
         return
-    _Tracer(query.name, numbers).trace_relations(root)
+    _Tracer(
+        query.name, numbers, parameters, _find_opaque_origins(query, parameters)
+    ).trace_relations(root)
+
+
+def _find_number_parameters(query: AnalyzedQuery) -> dict[str, str]:
+    """Return the `$name` of each number parameter, by its name and by the marker of each sample."""
+    uses, names = query.statement.parameters, {}
+    for node in uses.nodes:
+        if _NUMBER_PATTERN.search(uses.get_type(node)):
+            name = node["identifier"].lower()
+            names |= dict.fromkeys((name, uses.get_marker(node)), f"${name}")
+    return names
+
+
+def _find_opaque_origins(query: AnalyzedQuery, parameters: Mapping[str, str]) -> _Origins:
+    """Return the `parameters` of table functions and VALUES lists, which the plan may not show."""
+    names = (
+        parameters.get(part["identifier"].lower())
+        for node in iter_nodes(query.statement.root)
+        if node.get("type") in ("TABLE_FUNCTION", "EXPRESSION_LIST")
+        for part in iter_nodes(node)
+        if part.get("class") == "PARAMETER"
+    )
+    return frozenset(_Origin("parameter", name) for name in names if name)
 
 
 def _has_inexact_text(sql_type: str) -> bool:
@@ -175,6 +214,15 @@ def _refuse_comparison(
     )
 
 
+def _refuse_parameter(query_name: str, text_name: str, parameter_name: str) -> NoReturn:
+    raise InvalidContractError(
+        f"{query_name}: comparing the text {text_name} with the number {parameter_name} would "
+        "convert the text, so that '0047' would match 47. To compare text, pass a string: in YAML, "
+        """quote it, as in --param "name='47'". To compare numbers, convert the text with """
+        "TRY_CAST(... AS BIGINT), or DECIMAL for fractions"
+    )
+
+
 def _refuse_printed_number(query_name: str, text_name: str, number_name: str) -> NoReturn:
     raise InvalidContractError(
         f"{query_name}: the number {number_name} is combined as text with {text_name}, but its "
@@ -203,9 +251,17 @@ def _unite_origins(items: Iterable[_Origins]) -> _Origins:
 
 
 class _Tracer:
-    def __init__(self, query_name: str, number_types: Mapping[str, str]) -> None:
+    def __init__(
+        self,
+        query_name: str,
+        number_types: Mapping[str, str],
+        parameters: Mapping[str, str],
+        opaque_origins: _Origins,
+    ) -> None:
         self._query_name = query_name
         self._number_types = number_types
+        self._parameters = parameters
+        self._opaque_origins = opaque_origins
         self._origins: dict[Relation, list[_Origins]] = {}  # Of each output column
         self._recursions: dict[int, list[_Origins]] = {}  # By CTE index
 
@@ -249,7 +305,11 @@ class _Tracer:
             case WorkingTable():
                 outputs = self._recursions.get(relation.cte_index, [])
             case Opaque():
-                outputs = [_unite_origins(columns)] * len(relation.types)
+                outputs = [_unite_origins(columns) | self._opaque_origins] * len(relation.types)
+            case Values():
+                outputs = list(
+                    map(_unite_origins, zip(*map(trace_all, relation.rows), strict=True))
+                )
             case _:
                 outputs = columns
         return (outputs + [frozenset()] * len(relation.types))[: len(relation.types)]
@@ -261,19 +321,22 @@ class _Tracer:
         if expression.kind in ("aggregate", "window"):
             # The first clause has the arguments. ORDER BY, FILTER and PARTITION BY only pick rows.
             operands[1:] = [frozenset()] * (len(operands) - 1)
-        origins = _unite_origins(operands)
+        origins = _unite_origins(operands) | self._find_parameters(expression)
         # The body of a lambda is opaque, so it may compare any operands of its function.
         has_lambda_cast = any(_IMPLICIT_CAST in child.detail for child in expression.children)
         if expression.name == _IMPLICIT_CAST or has_lambda_cast:
             origins |= {_Origin("converted", item.name) for item in origins if item.kind == "text"}
         origins |= self._trace_printing(expression, operands)
-        converted, numbers = (
+        converted, numbers, parameters = (
             sorted(item.name for item in origins if item.kind == kind)
-            for kind in ("converted", "attached_number")
+            for kind in ("converted", "attached_number", "parameter")
         )
-        if converted and numbers and (expression.type == "BOOLEAN" or has_lambda_cast):
-            is_integer = not _has_inexact_text(self._number_types[numbers[0]])
-            _refuse_comparison(self._query_name, converted[0], numbers[0], is_integer)
+        if converted and (expression.type == "BOOLEAN" or has_lambda_cast):
+            if numbers:
+                is_integer = not _has_inexact_text(self._number_types[numbers[0]])
+                _refuse_comparison(self._query_name, converted[0], numbers[0], is_integer)
+            if parameters:
+                _refuse_parameter(self._query_name, converted[0], parameters[0])
         if expression.type and expression.name not in _CONCATENATING_FUNCTIONS:
             self._check_printed_operands(operands)
         if not expression.type:  # A clause, such as the arguments of an aggregate
@@ -284,6 +347,15 @@ class _Tracer:
         return frozenset(
             item for item in origins if (has_text if item.kind in _TEXT_KINDS else has_number)
         )
+
+    def _find_parameters(self, expression: Expression) -> _Origins:
+        """Return the number parameters that `expression` is, or whose samples it casts."""
+        keys = [expression.name] if expression.kind == "parameter" else []
+        for child in expression.children:  # A sample is `CAST(coalesce(value, marker) AS type)`.
+            for part in child.children if expression.kind == "cast" else [child]:
+                keys += _SAMPLE_PATTERN.findall(part.detail)
+        names = filter(None, map(self._parameters.get, keys))
+        return frozenset(_Origin("parameter", name) for name in names)
 
     def _trace_copies(self, expression: Expression, origins: _Origins) -> _Origins:
         """Refuse a test of a copied number's text, and return `origins` with their new kinds."""

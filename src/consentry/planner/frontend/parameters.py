@@ -78,7 +78,7 @@ class ParameterUses:
         # The output of a table function is opaque anyway.
         for node in sites[len(self._table_function_sites) :]:
             is_null = self._types[node["identifier"].lower()] == NULL_TYPE
-            if not is_null and self._get_marker(node) not in markers:
+            if not is_null and self.get_marker(node) not in markers:
                 raise UnsupportedError(f"the binder evaluated ${node['identifier']}")
 
     def format_uses(
@@ -97,7 +97,7 @@ class ParameterUses:
             if type_name == NULL_TYPE:
                 sql = "NULL"
             elif id(node) in sample_ids:
-                marker = self._get_marker(node) if marks_samples else name
+                marker = self.get_marker(node) if marks_samples else name
                 text = text_sample if type_name == "VARCHAR" else list_sample_texts(type_name)[0]
                 if type_name == "VARCHAR[]" and text_sample != TEXT_SAMPLES[0]:
                     text = f"[{text_sample}]"  # Some functions refuse an empty list
@@ -144,7 +144,7 @@ class ParameterUses:
     def _is_coerced(self, node: Json) -> bool:
         return self.get_type(node) == "VARCHAR" and id(node) in self._coercion_contexts
 
-    def _get_marker(self, node: Json) -> str:
+    def get_marker(self, node: Json) -> str:
         return f"{SAMPLE_PREFIX}{node['query_location']}"
 
     @cached_property
