@@ -7,10 +7,11 @@
 - **Cause:** Readings were the literals that patterns found in the rule's text, so any other spelling of the rule had none.
 - **Fix:** `policy/comparisons.py` finds in the syntax tree whether a parameter is compared with numbers, text or Booleans. `policy/typed_readings.py`
   converts the value itself to those, as the types of the SQL's columns would, and adds a reading where text sorts otherwise than its time or number.
-  If one changes the outcome, the contract goes to review, and a run that no officer sees is refused. Decimals stay exact until CEL receives them.
+  Two parameters that a rule compares with each other are also compared as numbers.
+  If a reading changes the outcome, the contract goes to review, and a run that no officer sees is refused. Decimals stay exact until CEL receives them.
 - **Cost:** CPU time per evaluation of one rule: 0.25 to 0.45 ms for a scalar, and 21 to 88 ms for a list of 5,000 integers (means of 20, on a busy machine).
   Digits with leading zeros go to review under a pattern or a length that needs them, unless the SQL compares them directly with a text column.
 - **Test:** `tests/unit/policy/test_typed_readings.py`, which first checks in DuckDB that each value selects the row
 - **Failed attempts:** Rejected without building them: converting to every type sends 42 to review under `== 42`, since `"42"` differs; and dropping leading zeros
   whatever the column's type sends every such account to review under `matches('^[0-9]{10}$')`.
-- **Not covered:** A rule that compares two parameters with each other sees them as written. SQL that computes with a parameter needs a review, as before.
+- **Not covered:** SQL that computes with a parameter needs a review, as before.

@@ -23,6 +23,9 @@ class Operand:
     parameters: frozenset[str] = frozenset()  # In lower case
     bounds: tuple[str, ...] = ()  # The text literals that are operands of an order operator
 
+    def has_parameter(self, name: str) -> bool:
+        return not self.parameters.isdisjoint((name.lower(), _ANY_PARAMETER))
+
 
 _TEXT, _NUMBER, _BOOLEAN = (Operand(frozenset([kind])) for kind in ("text", "number", "bool"))
 _VARIABLE_OPERANDS = {

@@ -95,7 +95,27 @@ def iter_typed_readings(
     for name, value in parameters.items():
         compared = get_compared_operand(expression, name)
         values[name] = [value, *list_typed_readings(value, compared, computation, name)]
+        for other_name in filter(compared.has_parameter, parameters):
+            values[name] += _list_paired_readings(value, parameters[other_name])
     yield from _iter_combinations(values)
+
+
+def _list_paired_readings(value: Any, other: Any) -> list[Any]:
+    """Return readings under which `value` compares with another parameter's as their numbers do."""
+    others = other if isinstance(other, list) else [other]
+    spellings, by_number = set(others), {_convert_to_number(item): item for item in others}
+
+    def respell_item(item: Any) -> Any:
+        return item if item in spellings else by_number.get(_convert_to_number(item), item)
+
+    reading = list(map(respell_item, value)) if isinstance(value, list) else respell_item(value)
+    if reading != value:
+        return [reading]
+    if isinstance(value, str) and isinstance(other, str):
+        number, other_number = _convert_to_number(value), _convert_to_number(other)
+        if not isinstance(number, str) and not isinstance(other_number, str):
+            return [number] * ((value < other) != (number < other_number))
+    return []
 
 
 def _iter_combinations(values: dict[str, list[Any]]) -> Iterator[dict[str, Any]]:

@@ -149,3 +149,21 @@ def test_leading_zeros_need_a_review_only_if_the_sql_may_drop_them(sql, expected
     contract = create_typed_contract(sql, "0047110815")
     for policy in list_policies("!contract.parameters.p.matches('^[0-9]{10}$')"):
         assert evaluate_contract(contract, "bank_02", policy).action == expected_action
+
+
+@pytest.mark.parametrize(
+    ("test", "matching_values", "other_values"),
+    [
+        ("{p} == {q}", ("042", "42"), ("9", "10")),
+        ("{p} == {q}", ("42", 42), (41, 42)),
+        ("{p} > {q}", ("10", "9"), ("10", "11")),
+        ("{p} in {q}", ("042", ["7", "42"]), ("41", ["7", "42"])),
+    ],
+)
+def test_two_parameters_are_also_compared_as_numbers(test, matching_values, other_values):
+    when = test.format(p="contract.parameters.p", q="contract.parameters.q")
+    for values, is_approved in ((matching_values, False), (other_values, True)):
+        contract = create_contract(values=dict(zip("pq", values, strict=True)))
+        for policy in list_policies(when):
+            action = evaluate_contract(contract, "bank_02", policy).action
+            assert (action == "approve") == is_approved
