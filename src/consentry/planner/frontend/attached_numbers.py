@@ -123,7 +123,7 @@ def check_attached_numbers(query: AnalyzedQuery) -> None:
 
 def _find_number_parameters(query: AnalyzedQuery) -> dict[str, str]:
     """Return the `$name` of each number parameter, by its name and by the marker of each sample."""
-    uses, names = query.statement.parameters, {}
+    uses, names = query.statement.parameters, dict[str, str]()
     for node in uses.nodes:
         if _NUMBER_PATTERN.search(uses.get_type(node)):
             name = node["identifier"].lower()
