@@ -301,6 +301,9 @@ class Driver:
             self.progress.queue_entry = QueueEntry(self._queue, self.run.user, is_resumed=False)
         is_pinned = resources.ledger.get_local(get_slot_key(entry.contract_id, 0)) is not None
         if get_window_end(entry.contract) is not None and not is_pinned:
+            # Time without a slot would count as a wait for an outage, and put it in the backlog.
+            if not self.progress.queue_entry.is_resumed:
+                await self.progress.wait_for_admission()
             await self._wait_for_parties(entry)
 
     async def _wait_for_parties(self, entry: SignedContract) -> None:

@@ -46,6 +46,7 @@ async def wait_for_parties(
             if not (reasons := await _find_escrow_waits(resources, parent, run_id, escrows)):
                 return
             progress.state, progress.waiting_for = "running", reasons
+            progress.queue_entry.release()
             await backoff.sleep()
 
 

@@ -4,10 +4,13 @@ import asyncio
 
 import pytest
 
+from consentry.consent.messages import RequestApproval, RequestPermit
 from consentry.escrow.messages import ExecuteRun
 from consentry.model.errors import OverloadedError
 from consentry.model.identity import User
 from consentry.runs import queue
+from consentry.wire.contract import ScheduleDraft
+from tests.simulation.alliance.test_conditions import submit_draft
 from tests.simulation.alliance.test_escrow_work import slow_computations
 from tests.simulation.alliance.test_limits import submit_burst
 from tests.simulation.alliance.test_pending_runs import submit_pending_runs
@@ -119,5 +122,22 @@ def test_backlog_resumes_a_few_runs_at_a_time_and_delays_no_new_run(monkeypatch,
             assert len(computations) < 80
             await asyncio.sleep(60)
             assert len(computations) == 101
+
+    run_simulation(run_scenario())
+
+
+def test_windows_with_slow_approvals_are_no_backlog(monkeypatch):
+    computations = slow_computations(monkeypatch, 4)
+
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            for _ in range(16):
+                await submit_draft(workload, schedule=ScheduleDraft("600s"), max_runs=1)
+            [gateway] = workload.world.list_machines(REQUESTER)
+            await asyncio.sleep(-gateway.environment.get_time() % 600 - 1)
+            assert not computations
+            delay_requests(workload, RequestApproval, RequestPermit, seconds=3.2)
+            await asyncio.sleep(25)
+            assert len(computations) == 16
 
     run_simulation(run_scenario())
