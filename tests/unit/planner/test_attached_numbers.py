@@ -93,7 +93,7 @@ def test_conversion_of_text_is_refused_in_a_draft(sql):
         "p.account::VARCHAR::BIGINT = s.account",
         "p.account = s.score::BIGINT::VARCHAR",
         "p.account = format('{:.1f}', s.score)",
-        "s.score::VARCHAR LIKE '%.00' AND p.account = s.name",
+        "format('{:.2f}', s.score) LIKE '%.00' AND p.account = s.name",
         "(p.account || s.score::VARCHAR) IS NOT NULL",
         "TRY_CAST(p.account AS BIGINT) = s.account",
         "TRY_CAST(trim(p.account) AS INTEGER) = s.account",

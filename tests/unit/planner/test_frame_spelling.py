@@ -127,7 +127,11 @@ def test_column_that_prints_as_spelled_gives_the_answer_of_the_text(tmp_path, he
             "48",
         ),
         ("47.5", "SELECT 'Total: ' || sum(account) FROM attached.s", "Total: 94.50"),
-        ("47.5", f"SELECT max(concat(p.account, ': ', s.account)) FROM {TABLES}", "48: 47.50"),
+        (
+            "47.5",
+            f"SELECT max(format('{{}}: {{:.2f}}', p.account, s.account)) FROM {TABLES}",
+            "48: 47.50",
+        ),
     ],
 )
 def test_amounts_remain_numbers(tmp_path, value, sql, expected):
@@ -147,6 +151,7 @@ def test_amounts_remain_numbers(tmp_path, value, sql, expected):
 )
 def test_sort_and_partition_keys_are_no_operands(tmp_path, expression):
     frame = encode_csv(tmp_path, "account", ["47", "47.5"])
+    expression = expression.replace("s.account", "round(s.account, 1)")
     check_draft(f"SELECT {expression} FROM {TABLES}", frame)
     with pytest.raises(InvalidContractError, match="is combined as text"):
         check_draft(f"{P} INTERSECT SELECT {expression} FROM {TABLES}", frame)
@@ -158,6 +163,10 @@ def test_sort_and_partition_keys_are_no_operands(tmp_path, expression):
     [
         TEXT_SQL,
         "SELECT string_agg(account, ',') FROM attached.s",
+        "SELECT 'NO' || account FROM attached.s",
+        "SELECT concat_ws('-', 'NO', account) FROM attached.s",
+        "SELECT format('NO{}', account::VARCHAR) FROM attached.s",
+        f"SELECT max(concat(p.account, ': ', s.account)) FROM {TABLES}",
         "SELECT {'a': upper(max(account)::VARCHAR)} FROM attached.s",
         *(
             f"SELECT count(*) FROM attached.s WHERE {condition}"
@@ -165,6 +174,9 @@ def test_sort_and_partition_keys_are_no_operands(tmp_path, expression):
                 "account::VARCHAR = '47.5'",
                 "account::VARCHAR IN ('47.5', '48')",
                 "account::VARCHAR IN (VALUES ('47.5'))",
+                "account::VARCHAR LIKE '%.5'",
+                "account::VARCHAR NOT LIKE '%.00'",
+                "'NO' || account LIKE '%.5'",
                 "'NO' || account = 'NO47.5'",
                 "concat('NO', account) = 'NO47.5'",
             )
@@ -190,14 +202,3 @@ def test_computed_or_formatted_decimal_may_be_text(tmp_path, expression, expecte
     frame, sql = encode_csv(tmp_path, "account", ["47.5"]), f"SELECT {expression} FROM attached.s"
     check_draft(sql, frame)
     assert fetch_rows(sql, frame) == [(expected,)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LIKE '%.00' must stay accepted")
-def test_pattern_matches_a_decimal_as_spelled_or_is_refused(tmp_path):
-    frame = encode_csv(tmp_path, "account", ["47.5"])
-    sql = "SELECT count(*) FROM attached.s WHERE account::VARCHAR LIKE '%.5'"
-    try:
-        check_draft(sql, frame)
-    except InvalidContractError:
-        return
-    assert fetch_rows(sql, frame) == [(1,)]

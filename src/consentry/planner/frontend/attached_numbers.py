@@ -1,8 +1,8 @@
 """Refuses a comparison that converts a text column to match attached numbers or a number parameter.
 
 Digit-only accounts are inferred as numbers, so 47110815 would also match '0047110815'.
-A decimal or a float need not print as its CSV file spells it, so its text is only concatenated with
-other text, for display.
+A decimal or a float need not print as its CSV file spells it, so its text is neither tested nor
+returned, unless the value is computed or formatted.
 """
 
 import re
@@ -46,8 +46,7 @@ _PRINTING_FUNCTIONS = frozenset(
 )
 # Their result is a new number, which has no spelling in the source.
 _COMPUTING_FUNCTIONS = frozenset(("+", "-", "*", "/", "//", "%", "sum", "avg", "round"))
-# A pattern, such as '%.00' for round amounts, can rely on the scale of the type.
-_ACCEPTED_TESTS = ("IS NULL", "IS NOT NULL", "~~", "!~~")
+_ACCEPTED_TESTS = ("IS NULL", "IS NOT NULL")
 _PRINTING_BODY_PATTERN = re.compile(f'{_PRINTING_CAST}|"concat"|"to_json"')  # Of a lambda
 _SAMPLE_PATTERN = re.compile(rf"{SAMPLE_PREFIX}\d+")
 _TEXT_PATTERN = re.compile("VARCHAR|JSON")
@@ -66,9 +65,8 @@ _OriginKind = Literal[
     "printed",
     "copied_number",
     "copied_text",
-    "label",
 ]
-_TEXT_KINDS = ("text", "printed", "copied_text", "label")
+_TEXT_KINDS = ("text", "printed", "copied_text")
 
 
 class _Origin(NamedTuple):
@@ -76,7 +74,7 @@ class _Origin(NamedTuple):
 
     `converted` is text that the binder cast to a number, and `printed` is an attached number that
     was cast to text from a type with a fraction. Of those, `copied_number` is a value of the source
-    and no computed one, `copied_text` is its cast to text, and `label` has that text as a part.
+    and no computed one, and `copied_text` contains its cast to text.
     """
 
     kind: _OriginKind
@@ -231,8 +229,8 @@ def _refuse_printed_number(query_name: str, text_name: str, number_name: str) ->
     )
 
 
-def _check_copied_text(query_name: str, origins: _Origins, *kinds: _OriginKind) -> None:
-    if names := sorted(item.name for item in origins if item.kind in kinds):
+def _check_copied_text(query_name: str, origins: _Origins) -> None:
+    if names := sorted(item.name for item in origins if item.kind == "copied_text"):
         raise InvalidContractError(
             f"{query_name}: the cast of the number {names[0]} to text does not restore the "
             "source's spelling: '47.5' would become '47.50'. To keep the spelling, "
@@ -271,7 +269,7 @@ class _Tracer:
             recursions = dict(self._recursions)
             for relation in relations:
                 self._origins[relation] = self._trace_relation(relation)
-        _check_copied_text(self._query_name, _unite_origins(self._origins[root]), "copied_text")
+        _check_copied_text(self._query_name, _unite_origins(self._origins[root]))
 
     def _trace_relation(self, relation: Relation) -> list[_Origins]:
         inputs = [self._origins[child] for child in relation.inputs]
@@ -361,15 +359,14 @@ class _Tracer:
         """Refuse a test of a copied number's text, and return `origins` with their new kinds."""
         name = expression.name
         if expression.type == "BOOLEAN" and name not in _ACCEPTED_TESTS:
-            _check_copied_text(self._query_name, origins, "copied_text", "label")
+            _check_copied_text(self._query_name, origins)
         if name in _COMPUTING_FUNCTIONS:
             return frozenset(item for item in origins if item.kind != "copied_number")
         if "VARCHAR" not in expression.type:
             return origins
         if name in (_PRINTING_CAST, "concat") and not _NUMBER_PATTERN.search(expression.type):
-            origins = _replace_kind(origins, "copied_number", "copied_text")
-        is_label = name in ("||", "concat", "concat_ws", "format", "printf")
-        return _replace_kind(origins, "copied_text", "label") if is_label else origins
+            return _replace_kind(origins, "copied_number", "copied_text")
+        return origins
 
     def _trace_printing(self, expression: Expression, operands: Sequence[_Origins]) -> _Origins:
         """Return the attached numbers that `expression` converts to text, as `printed` origins."""
