@@ -7,8 +7,7 @@
 - **Fix:** A compared float is bound as a decimal with its digits, unless its operand is known to be no FLOAT. In a list that no one type suits, the binder chooses each item by `typeof`.
   `//` truncates its quotient, which changes no integer, and the planner admits `trunc` of an integer. A misdeclared decimal of over 15 digits is refused when the SQL is bound.
   The casts of one product share the 23 decimals, and still refuse a value that loses one.
-- **Cost:** `//` by a literal has about 200 more bytes of SQL. Rules still see a compared float as a double. Outside a list, a float of over 18 decimals or beyond `BIGINT` is compared as a DOUBLE,
-  unless its operand is a reflected or declared `REAL`: the compiled statement is cached, so its SQL cannot depend on the value.
+- **Cost:** `//` by a literal has about 200 more bytes of SQL. Rules still see a compared float as a double. Very large and very small floats had [a later fix](sqlalchemy_misses_extreme_floats.md).
 - **Test:** `tests/integration/api/test_driver_values.py`, `tests/unit/planner/test_quotient_decrement.py`. DuckDB's cast of a decimal to FLOAT and to DOUBLE was exact for 4,200 random floats of 2 to 17 digits.
 - **Failed attempts:** `type_coerce` renames a parameter, so its expression no longer matched `GROUP BY`. `error()` is no constant for the binder. `struct_extract` with a missing field gave a good message, but was no safe form.
   Under SQLAlchemy 1.4, the first version failed on every `between`, whose bounds have no type there, and on a product of three casts, which is nested there.

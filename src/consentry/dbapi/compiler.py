@@ -108,11 +108,14 @@ class Compiler(base.PGCompiler):
     def __init__(self, *arguments: Any, **options: Any) -> None:
         self._operands: dict[str, Any] = {}  # The left side of `IN`, by its list's key
         self._operand_texts: dict[str, str] = {}  # Its SQL, unless that has an expansion too
+        self.compared_operands: dict[str, set[str | None]] = {}  # See `floats.adapt_placeholders`
         self._unparenthesized_keys: set[str] = set()
         self._parameter_names: dict[str, str] = {}  # By their lower case
         super().__init__(*arguments, **options)
 
     def visit_binary(self, binary: Any, *arguments: Any, **options: Any) -> Any:
+        if not self.dialect.supports_statement_cache:
+            binary = values.merge_list_items(binary)
         if isinstance(binary.right, BindParameter) and binary.right.expanding:
             self._operands[binary.right.key] = binary.left
             if "__[POSTCOMPILE_" not in (sql := self.process(binary.left, **options)):
@@ -131,6 +134,10 @@ class Compiler(base.PGCompiler):
     def visit_bindparam(self, bindparam: Any, **options: Any) -> Any:  # type: ignore[override]
         """Leave the parentheses of an `IN` list to its expansion, since `IN $items` has none."""
         sql = super().visit_bindparam(bindparam, **options)  # type: ignore[no-untyped-call]
+        if not bindparam.expanding:
+            operand = floats.get_compared_operand(bindparam)
+            operand_sql = None if operand is None else self.process(operand, **options)
+            self.compared_operands.setdefault(sql, set()).add(operand_sql)
         is_plain_list = re.fullmatch(r"\(__\[POSTCOMPILE_\w+\]\)", sql) is not None
         is_wrapped = options.get("skip_bind_expression")
         if is_plain_list and not is_wrapped and bindparam in self.post_compile_params:
@@ -224,6 +231,16 @@ class Compiler(base.PGCompiler):
     def _process_value(self, value: Any, type_: Any) -> Any:
         processor = type_._cached_bind_processor(self.dialect)
         return processor(value) if processor else value
+
+    def render_literal_bindparam(self, bindparam: Any, **options: Any) -> Any:  # type: ignore[override]
+        sql = super().render_literal_bindparam(bindparam, **options)  # type: ignore[no-untyped-call]
+        if (operand := floats.get_compared_operand(bindparam)) is None:
+            return sql
+        value = options.get("render_literal_value", bindparam.effective_value)
+        operand_sql = self.process(operand, literal_binds=True)
+        return floats.format_compared_value(
+            sql, self._process_value(value, bindparam.type), [operand_sql]
+        )
 
     def render_literal_value(self, value: Any, type_: Any) -> Any:
         """The literal of an `Integer` would truncate 2.5, and so match the rows that have 2."""

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from types import ModuleType
 from typing import Any, get_origin, get_type_hints
 
-from sqlalchemy import exc, types
+from sqlalchemy import __version__, exc, types
 from sqlalchemy.dialects.postgresql import INTERVAL
 from sqlalchemy.engine import URL, Connection, default
 
@@ -12,6 +12,7 @@ import consentry.dbapi
 from consentry.contracts.column_types import unite_types
 from consentry.dbapi.compiler import Compiler, Preparer, TypeCompiler, parse_type
 from consentry.dbapi.errors import OperationalError, translate_errors
+from consentry.dbapi.floats import adapt_placeholders
 from consentry.model.documents import load_document
 from consentry.wire.contract import ContractDraft
 
@@ -29,7 +30,9 @@ class Dialect(default.DefaultDialect):
     colspecs = {types.Interval: INTERVAL}  # noqa: RUF012
     default_schema_name = _ALLIANCE
     div_is_floordiv = False
-    supports_native_boolean = supports_native_decimal = supports_statement_cache = True
+    supports_native_boolean = supports_native_decimal = True
+    # Under SQLAlchemy 1.4, `Compiler` reads the values of an `IN` list that contains None.
+    supports_statement_cache = not __version__.startswith("1.")
     _backslash_escapes = False  # The PostgreSQL compiler reads it.
 
     def __init__(self, **options: Any) -> None:
@@ -52,6 +55,11 @@ class Dialect(default.DefaultDialect):
 
     def _get_default_schema_name(self, connection: Connection) -> str:
         return _ALLIANCE
+
+    def do_execute(self, cursor: Any, statement: str, parameters: Any, context: Any = None) -> None:
+        if isinstance(compiled := getattr(context, "compiled", None), Compiler):
+            statement = adapt_placeholders(statement, parameters, compiled.compared_operands)
+        cursor.execute(statement, parameters)
 
     def do_ping(self, dbapi_connection: Any) -> bool:
         with translate_errors():

@@ -4,14 +4,15 @@ A DOUBLE parameter would convert a FLOAT operand instead, whose 0.1 is then 0.10
 """
 
 import math
-from collections.abc import Sequence
+import re
+from collections.abc import Collection, Mapping, Sequence
 from copy import copy
 from decimal import Decimal
 from typing import Any
 
 from sqlalchemy import exc, types
 from sqlalchemy.sql import operators
-from sqlalchemy.sql.expression import BindParameter
+from sqlalchemy.sql.expression import BindParameter, Tuple
 
 from consentry.dbapi import values
 from consentry.dbapi.arithmetic import get_storage_type, is_integer_type
@@ -54,6 +55,11 @@ def adapt_comparison(binary: Any) -> Any:
 
 
 def _adapt_parameter(parameter: Any, operand: Any) -> Any:
+    if isinstance(parameter, Tuple) and isinstance(operand, Tuple):
+        if len(parameter.clauses) == len(operand.clauses):
+            parameter = copy(parameter)
+            parameter.clauses = list(map(_adapt_parameter, parameter.clauses, operand.clauses))
+        return parameter
     operand_type = get_storage_type(getattr(operand, "type", None))  # A list of clauses has none.
     if (
         isinstance(parameter, BindParameter)
@@ -64,7 +70,50 @@ def _adapt_parameter(parameter: Any, operand: Any) -> Any:
         # `type_coerce` would rename it, and its expression would not match that of `GROUP BY`.
         parameter = parameter._clone(maintain_key=True)
         parameter.type = _ComparedFloat(isinstance(operand_type, types.REAL))
+        parameter.compared_operand = operand
     return parameter
+
+
+def get_compared_operand(parameter: Any) -> Any:
+    """Return the operand for which `adapt_comparison` has adapted `parameter`, or None."""
+    return parameter.__dict__.get("compared_operand")
+
+
+def adapt_placeholders(
+    statement: str, parameters: Mapping[str, Any], operands: Mapping[str, Collection[str | None]]
+) -> str:
+    """Return `statement` with `format_compared_value` of each compared parameter.
+
+    It runs at each execution, since the compiled SQL is cached for all values. `operands` has, by
+    placeholder, the SQL of the operand of each use. None stands for a use outside a comparison.
+    """
+
+    def replace_placeholder(match: re.Match[str]) -> str:
+        uses = operands.get(match[0], ())
+        if not any(uses):
+            return match[0]
+        return format_compared_value(match[0], parameters.get(match[0][1:]), uses)
+
+    return re.sub(r"'[^']*'|\"[^\"]*\"|\$\w+", replace_placeholder, statement)
+
+
+def format_compared_value(sql: str, value: Any, operands: Collection[str | None]) -> str:
+    """Return `sql`, which the binder rounds beside a FLOAT operand if `value` is a DOUBLE."""
+    if not _differs_as_float32(number := values.convert_value(value)):
+        return sql
+    operand, *others = operands
+    if others or operand is None or "__[POSTCOMPILE_" in operand:
+        raise exc.CompileError(
+            f"the float {number!r} is very large or very small, so its parameter must have one "
+            "operand, which contains neither an IN list nor //; select the operand in a subquery, "
+            "or declare it as REAL"
+        )
+    return _format_rounding(sql, number, operand)
+
+
+def _format_rounding(sql: str, number: float, operand: str) -> str:
+    rounded = values.format_literal(values.round_to_float32(number))
+    return f"CASE WHEN typeof({operand}) = 'FLOAT' THEN {rounded} ELSE {sql} END"
 
 
 def _may_be_real(operand_type: Any) -> bool:
@@ -100,8 +149,7 @@ def format_typed_list(items: Sequence[Any], operand: str | None) -> str:
     def format_item(number: Any) -> str:
         literal = values.format_literal(number)
         if _differs_as_float32(number):
-            rounded = values.format_literal(values.round_to_float32(number))
-            return f"CASE WHEN typeof({operand}) = 'FLOAT' THEN {rounded} ELSE {literal} END"
+            return _format_rounding(literal, number, operand)
         if _has_large_scale(number) and number != number.to_integral_value():
             # Like the item, 0.5 equals no integer. Unlike CASE, a field keeps its own type.
             name = f"CASE WHEN contains(typeof({operand}), 'INT') THEN 'integer' ELSE 'other' END"

@@ -8,11 +8,14 @@ import datetime
 import math
 import uuid
 from collections.abc import Sequence
+from copy import copy
 from decimal import Decimal
 from typing import Any
 
 import numpy
 from sqlalchemy import exc, types
+from sqlalchemy.sql import operators
+from sqlalchemy.sql.expression import BindParameter, Null
 
 from consentry.client.arrays import convert_to_python
 from consentry.contracts.parameters import create_parameters
@@ -28,6 +31,27 @@ def convert_value(value: Any) -> Any:
         return convert_to_python(value)
     except ValueError as error:
         raise exc.CompileError(f"invalid value {value!r}: {error}") from None
+
+
+def merge_list_items(binary: Any) -> Any:
+    """Return `binary` with one expanding parameter, if it has an `IN` list of values with None.
+
+    SQLAlchemy 1.4 gives each item of such a list its own parameter. The result must not be cached.
+    """
+    clauses = getattr(getattr(binary.right, "element", None), "clauses", ())
+    parameters = [item for item in clauses if not isinstance(item, Null)]
+    if (
+        binary.operator not in (operators.in_op, operators.not_in_op)
+        or not 0 < len(parameters) < len(clauses)
+        or not all(isinstance(item, BindParameter) and item.unique for item in parameters)
+        or any(item.required for item in parameters)
+    ):
+        return binary
+    items = [None if isinstance(item, Null) else item.effective_value for item in clauses]
+    merged = copy(binary)
+    merged.right = BindParameter(None, items, parameters[0].type, unique=True, expanding=True)
+    merged.right.expand_op = binary.operator
+    return merged
 
 
 def convert_items(values: Sequence[Any], operand_type: Any, *, is_field: bool = False) -> list[Any]:

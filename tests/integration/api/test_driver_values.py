@@ -162,6 +162,16 @@ def test_other_forms_of_in(connection, columns):
         assert select_ids(connection, columns, condition) == expected_ids
 
 
+def test_list_with_a_parameter_per_item_is_merged_without_a_cache(url, columns):
+    """SQLAlchemy 1.4 builds each list with None in this way."""
+    engine = sqlalchemy.create_engine(url)
+    engine.dialect.supports_statement_cache = engine.dialect._supports_statement_cache = False
+    with engine.connect() as connection:
+        for number, expected_ids in [(0.1, [0]), (2.3, [1])]:
+            items = [*map(sqlalchemy.literal, [number] * 300), sqlalchemy.null()]
+            assert select_ids(connection, columns, columns.weight.in_(items)) == expected_ids
+
+
 @pytest.mark.parametrize("items", [[7], ["7"], [7, None], [7] * 300])
 def test_in_list_can_be_repeated_in_group_by(connection, columns, items):
     for selected_items in (items, [8]):  # The second statement is compiled from the cache.
@@ -262,12 +272,39 @@ def test_float_column_equals_a_python_float(connection, columns, declared_type):
         assert select_ids(connection, columns, condition) == expected_ids
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="1e30 is no decimal, so a DOUBLE")
 def test_untyped_float_expression_equals_a_large_float(connection, columns):
     operand = func.coalesce(
         func.nullif(columns.weight, columns.weight), cast(1e30, sqlalchemy.REAL)
     )
     assert select_ids(connection, columns, func.abs(operand) == 1e30) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("sql_type", [sqlalchemy.REAL, sqlalchemy.Float])
+def test_untyped_expression_equals_a_float_of_any_magnitude(connection, columns, sql_type):
+    for number in (0.1, 1e30, 1e-30):  # The later statements are compiled from the cache.
+        operand = func.abs(cast(number, sql_type))
+        condition = sqlalchemy.and_(
+            operand == number,
+            operand.between(number, number),
+            sqlalchemy.tuple_(operand, columns.id) == (number, 1),
+        )
+        assert select_ids(connection, columns, condition) == [1]
+    sql = condition.compile(connection, compile_kwargs={"literal_binds": True})
+    assert select_ids(connection, columns, sqlalchemy.text(str(sql))) == [1]
+
+
+def test_tuple_of_a_float_column_equals_a_python_float(connection, columns):
+    row = sqlalchemy.tuple_(columns.weight, columns.ratio)
+    assert select_ids(connection, columns, row == (0.1, 0.1)) == [0]
+    assert select_ids(connection, columns, row == (2.3, 0.30000000000000004)) == [1]
+    assert select_ids(connection, columns, row != (0.1, 0.1)) == [1, 2]
+
+
+def test_large_float_with_two_untyped_operands_is_refused(connection, columns):
+    bound = bindparam("bound", 1e30)
+    condition = (func.abs(columns.weight) < bound) & (func.abs(columns.ratio) < bound)
+    with pytest.raises(DIALECT_ERRORS, match="must have one operand"):
+        select_ids(connection, columns, condition)
 
 
 def test_float_keeps_its_value_beside_other_operands(connection, columns):
