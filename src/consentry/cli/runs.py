@@ -41,6 +41,7 @@ if TYPE_CHECKING:
 PROGRESS_INTERVAL_SECONDS = 0.5
 TRANSFER_TIMEOUT_SECONDS = 60.0
 START_TIMEOUT_SECONDS_MIN = 3.0  # For the permits of a ready run, even with `--timeout 0`
+REQUEST_TIMEOUT_SECONDS_MIN = 5.0  # For a submission, even with `--timeout 0`
 
 
 def _check_output(_context: click.Context, _parameter: object, path: Path | None) -> Path | None:
@@ -79,11 +80,32 @@ def _load_attachments(
     return files | {name: client.get_run(run_id) for name, run_id in run_ids.items()}
 
 
+def create_deadline(timeout_seconds: float | None) -> "Deadline":
+    from consentry.client.session import Deadline
+
+    return Deadline(timeout_seconds)
+
+
+def get_request_timeout(timeout_seconds: float | None) -> float | None:
+    """Return the timeout of a request that precedes the wait for a run, given `--timeout`."""
+    return None if timeout_seconds is None else max(timeout_seconds, REQUEST_TIMEOUT_SECONDS_MIN)
+
+
+def _connect_with_timeout(timeout_seconds: float | None) -> "Client":
+    request_seconds = get_request_timeout(timeout_seconds)
+    return connect() if request_seconds is None else connect(timeout_seconds=request_seconds)
+
+
 def _submit_contract(
-    path: Path, parameters: dict[str, str], key: str | None, sources: dict[str, dict[str, str]]
+    path: Path,
+    parameters: dict[str, str],
+    key: str | None,
+    sources: dict[str, dict[str, str]],
+    timeout_seconds: float | None = None,
 ) -> "Run":
-    client, draft = connect(), _load_contract(path, parameters)
-    return client.submit(draft, key, attachments=_load_attachments(client, **sources))
+    client, draft = _connect_with_timeout(timeout_seconds), _load_contract(path, parameters)
+    attachments = _load_attachments(client, **sources)
+    return client.submit(draft, key, get_request_timeout(timeout_seconds), attachments=attachments)
 
 
 parameter_option = click.option(
@@ -181,8 +203,9 @@ def run(
     **sources: dict[str, str],
 ) -> None:
     """Propose CONTRACT, show its progress, and print or save the result."""
-    new_run = _submit_contract(contract, parameters, idempotency_key, sources)
-    follow_run(new_run, output, timeout_seconds)
+    deadline = create_deadline(timeout_seconds)
+    new_run = _submit_contract(contract, parameters, idempotency_key, sources, timeout_seconds)
+    follow_run(new_run, output, deadline)
 
 
 @click.command(cls=Command)
@@ -202,8 +225,9 @@ def rerun(
 ) -> None:
     """Like `run`, with a copy of the contract of RUN_ID."""
     members = [name for text in without for name in text.split(",")]
-    new_run = connect().rerun(run_id, load_values(parameters), idempotency_key, without=members)
-    follow_run(new_run, output, timeout_seconds)
+    deadline, client = create_deadline(timeout_seconds), _connect_with_timeout(timeout_seconds)
+    new_run = client.rerun(run_id, load_values(parameters), idempotency_key, without=members)
+    follow_run(new_run, output, deadline)
 
 
 @click.command(cls=Command)
@@ -212,7 +236,8 @@ def rerun(
 @timeout_option(30.0)
 def fetch(run_id: str, output: Path | None, timeout_seconds: float | None) -> None:
     """Wait for RUN_ID, and print or save its result."""
-    _deliver_result(connect().get_run(run_id), output, timeout_seconds)
+    deadline = create_deadline(timeout_seconds)
+    _deliver_result(_connect_with_timeout(timeout_seconds).get_run(run_id), output, deadline)
 
 
 @click.command(cls=Command)
@@ -220,10 +245,11 @@ def fetch(run_id: str, output: Path | None, timeout_seconds: float | None) -> No
 @timeout_option(0.0)
 def status(run_id: str, timeout_seconds: float) -> None:
     """Show the state of RUN_ID. Exits with 0 if ready, 3 if refused and 4 otherwise."""
-    found_run = connect().get_run(run_id)
-    if timeout_seconds and not found_run.status.is_finished:
+    deadline = create_deadline(timeout_seconds)
+    found_run = _connect_with_timeout(timeout_seconds or None).get_run(run_id)
+    while not (deadline.is_expired or found_run.status.is_finished):
         with suppress(TimeoutError):
-            found_run.wait(timeout_seconds)
+            found_run.wait(deadline.get_wait_seconds())
     _print_status(found_run.status)
     exit_codes = {"ready": 0, "refused": EXIT_REFUSED}
     click.get_current_context().exit(exit_codes.get(found_run.state, EXIT_PENDING))
@@ -301,18 +327,16 @@ def _print_new_run(run_status: "RunStatus") -> None:
         click.get_current_context().exit(EXIT_REFUSED)
 
 
-def follow_run(new_run: "Run", output: Path | None, timeout_seconds: float | None) -> None:
+def follow_run(new_run: "Run", output: Path | None, deadline: "Deadline") -> None:
     print_line(f"Run {new_run.run_id} of contract {new_run.contract_id}", "dim", stderr=True)
-    _deliver_result(new_run, output, timeout_seconds)
+    _deliver_result(new_run, output, deadline)
 
 
-def _deliver_result(pending_run: "Run", output: Path | None, timeout_seconds: float | None) -> None:
+def _deliver_result(pending_run: "Run", output: Path | None, deadline: "Deadline") -> None:
     # Arrow imports NumPy, whose BLAS would start one spinning thread per core.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from consentry.cli import results  # Arrow loads while the run proceeds
-    from consentry.client.session import Deadline
 
-    deadline = Deadline(timeout_seconds)
     _wait_with_progress(pending_run, deadline)
     batches = _iter_batches(pending_run, deadline)
     summary = {"run_id": pending_run.run_id, "contract_id": pending_run.contract_id}

@@ -10,7 +10,14 @@ import click
 from consentry.cli.catalog import catalog
 from consentry.cli.common import Command, connect, print_line, timeout_option
 from consentry.cli.main import report_error
-from consentry.cli.runs import follow_run, load_values, output_option, parameter_option
+from consentry.cli.runs import (
+    create_deadline,
+    follow_run,
+    get_request_timeout,
+    load_values,
+    output_option,
+    parameter_option,
+)
 from consentry.model.errors import ConsentryError
 from consentry.model.sql import normalize_tokens, split_at_token
 
@@ -50,9 +57,11 @@ def sql(
     is_interactive = query is None and sys.stdin.isatty()
 
     def run_statement(statement: str) -> None:
-        run = client.submit({**fields, "sql": statement})
+        deadline = create_deadline(timeout_seconds)
+        request_seconds = get_request_timeout(timeout_seconds)
+        run = client.submit({**fields, "sql": statement}, timeout_seconds=request_seconds)
         try:
-            follow_run(run, output, timeout_seconds)
+            follow_run(run, output, deadline)
         except KeyboardInterrupt:
             run.cancel()
             raise

@@ -1,14 +1,17 @@
 """Expected failures: false statuses, ignored timeouts and refusals of valid requests."""
 
 import datetime
+import json
 import threading
 from contextlib import contextmanager
 
 import pyarrow
 import pytest
+from click.testing import CliRunner
 
 import consentry
 import consentry.dbapi
+from consentry.cli.main import main
 from tests.support.alliances import TIMEOUT_SECONDS, create_policy
 
 RULE = {**create_policy()["rules"][0], "allow_standing": True}
@@ -91,6 +94,21 @@ def test_driver_timeout_covers_the_submission(alliance):
         with pytest.raises(consentry.dbapi.OperationalError):
             connection.cursor().execute("SELECT count(*) FROM bank_02.payments")
         assert not has_resumed.is_set()
+
+
+@pytest.mark.parametrize("command", ["run", "sql", "rerun", "fetch", "status"])
+def test_timeout_option_covers_the_first_request(alliance, analyst, tmp_path, monkeypatch, command):
+    monkeypatch.setattr("consentry.cli.runs.REQUEST_TIMEOUT_SECONDS_MIN", 0.1, raising=False)
+    contract = create_contract(purpose="research")
+    (path := tmp_path / "contract.json").write_text(json.dumps(contract))
+    arguments = {
+        "run": [str(path)],
+        "sql": [contract["sql"], "--purpose", "research", "--owners", "bank_02"],
+    }.get(command) or [analyst.submit(contract).run_id]
+    options = ["--timeout", "0.3", "--profile", str(alliance.get_profile_path("bank_01"))]
+    with pause_member(alliance, "bank_01", 10) as has_resumed:
+        result = CliRunner().invoke(main, [command, *arguments, *options], catch_exceptions=False)
+        assert (result.exit_code, has_resumed.is_set()) == (1, False), result.output
 
 
 @pytest.mark.parametrize(
