@@ -47,10 +47,13 @@ def migrate_purpose_revocations(resources: LedgerResources) -> None:
             numbers = range(
                 target.generation + is_revoked, max(target.generation, value.target.generation) + 1
             )
+            # The copy also covers other spellings, which the officer had not revoked until now.
+            reason = f"the upgrade extended the revocation of {value.target.scope} to any case"
+            reason += f": {value.reason}" if value.reason else ""
             copies = [
                 resources.create_record(
                     item.revocation_key,
-                    replace(value, target=item),
+                    replace(value, target=item, reason=reason),
                     group=REVOCATION_GROUP,
                     topic=AUDIT_TOPIC,
                 )

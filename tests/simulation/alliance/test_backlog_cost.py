@@ -10,6 +10,7 @@ import pytest
 
 from consentry.consent.approval.approvals import REVIEW_GROUP
 from consentry.consent.approval.inbox import PendingFilter
+from consentry.consent.invalidation.scope_index import ScopeIndex
 from consentry.consent.messages import NotifyChange, RequestApproval
 from consentry.ledger.interface import CATALOG_PREFIX, Record
 from consentry.ledger.storage.index import RecordIndex
@@ -27,6 +28,7 @@ from consentry.wire.records import (
     get_sequence_key,
 )
 from consentry.wire.versions import ACTIVE_VERSION_PREFIX
+from consentry.wire.views import RevocationPreview
 from tests.simulation.alliance.test_pending_runs import (
     cancel_runs,
     count_requests,
@@ -167,6 +169,35 @@ def test_revocation_after_finalize_waits_for_no_scan_of_the_approvals():
 
         assert (await count_rows(call_owner(workload, revoke_unknown_purpose)))["coverage"] == 0
 
+    with use_hash_signatures():
+        run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("is_finalized", [False, True])
+@pytest.mark.parametrize("purpose", ["other", "misspelled"])
+def test_revocation_during_an_upgrade_precedes_the_scan(monkeypatch, purpose, is_finalized):
+    append_missing = ScopeIndex._append_missing
+
+    async def append_slowly(index, record_lists):
+        await asyncio.sleep(4)
+        await append_missing(index, record_lists)
+
+    async def run_scenario():
+        workload = Workload(Alliance(0, dict.fromkeys(MEMBERS, 1)))
+        workload.world.is_upgrading = True
+        await workload.set_up()
+        (machine,), scope = workload.world.list_machines(OWNER), Scope("purpose", purpose)
+        started_at = machine.environment.get_time()
+        records = create_backlog(started_at, BACKLOG_COUNTS[0])
+        if is_finalized:
+            records.append(Record(get_sequence_key(ACTIVE_VERSION_PREFIX, 7), b"", 0.0))
+        await append_records(workload, records)
+        revocation = machine.services.revocations.revoke(OFFICER, scope, "", 600.0)
+        status = await machine.process.create_task(revocation)
+        assert status.acknowledged_at < started_at + 3
+        assert (status.covered == RevocationPreview(0, (), 0, 0, ())) == (purpose == "misspelled")
+
+    monkeypatch.setattr(ScopeIndex, "_append_missing", append_slowly)
     with use_hash_signatures():
         run_simulation(run_scenario())
 

@@ -319,6 +319,9 @@ def test_purpose_revocation_stored_as_written_stays_in_force():
             listing = owner.services.revocations.list_revocations(OFFICER)
             states = [(s.scope.name, s.state) for s in await owner.process.create_task(listing)]
             assert states == [("aml review", "acknowledged"), ("Research", "reinstated")]
+            call = owner.services.revocations.get_status(OFFICER, Scope("purpose", "aml review"))
+            reason = (await owner.process.create_task(call)).reason
+            assert reason.startswith("the upgrade extended the revocation of purpose AML Review")
             await officer.reinstate(Scope("purpose", "AML Review"), 0)
             await restart_machine(workload, owner)
             assert (await run_with_purpose(workload, "AML Review")).status.state == "ready"
