@@ -9,3 +9,5 @@
 - **Rejected:** The widest type for every run parameter: it changes result types, and release 0.6.0 refuses such values as not canonical.
 - **Still refused, with the two types named:** A value that changes what leaves. A float in a decimal sum releases rows instead of partial sums. A number makes a text column match `007` and `7`.
   With a null default, the approved filter reads `code = NULL`, which does not show the parameter.
+  Even `(NULL IS NULL) OR (code = NULL)`, which approves all ids, would then tell which have a given code, so accepting the value would exceed the approved flow.
+  Showing the parameter in new contracts needs a new contract version, since an approver of 0.6.0 plans NULL there. A typed default works: `$code = '' OR code = $code`.

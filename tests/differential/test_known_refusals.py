@@ -45,6 +45,10 @@ QUERIES = {
         LEFT JOIN bank_01.accounts a ON p.id < 2""",
     "ordered_lag_that_ignores_nulls": """
         SELECT lag(id ORDER BY id IGNORE NULLS) OVER (ORDER BY id) FROM bank_01.accounts""",
+    "histogram_with_null_bins_in_a_group_that_a_join_drops": """
+        SELECT count(h) FROM bank_01.accounts JOIN (
+            SELECT id, histogram_exact(id, if(id = 999, NULL, [id])) AS h
+            FROM bank_01.payments GROUP BY id) USING (id)""",
     "parameter_names_a_function": "SELECT list_aggregate([id], $name) FROM bank_01.accounts",
     "one_parameter_value_changes_a_type": """
         SELECT to_json([id]) ->> if($n = 7, '$[*]', '$') AS value FROM bank_01.accounts""",

@@ -95,3 +95,10 @@ def test_explanation_stores_no_rows(alliance):
     with pytest.raises(InvalidContractError, match="attach it again"):
         analyst.submit(contract | upload_frame(analyst, "keeps_rows=false"))
     assert list_files(alliance) <= file_names
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no route deletes a frame")
+def test_analyst_deletes_an_unused_frame(alliance):
+    analyst = alliance.connect("bank_01")
+    frame_id = upload_frame(analyst, "valid_for=1h")["attachments"]["suspects"]["frame_id"]
+    assert send_request(analyst.profile, "DELETE", f"/v1/frames/{frame_id}").status in (200, 204)

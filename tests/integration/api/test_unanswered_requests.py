@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from unittest import mock
 
 import pyarrow
 import pytest
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 import consentry
 from consentry import dbapi
 from consentry.client.endpoint import Endpoint
+from consentry.client.session import Session
 from tests.support.alliances import create_policy, wait_until
 from tests.support.proxies import run_haproxy
 
@@ -75,6 +77,14 @@ def test_load_whose_reply_is_lost_succeeds_once(alliance, monkeypatch, mode):
     assert table.row_count == (1 if mode == "replace" else 2)
     assert admin.list_loads(name)[0].load_id == table.snapshot_id
     assert len(admin.list_loads(name)) <= 2
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="no node tells the outcome")
+def test_load_whose_reply_is_lost_succeeds_although_no_node_answers(alliance, monkeypatch):
+    delay_replies(monkeypatch, "/loads", [3600] * 9)
+    monkeypatch.setattr(Session, "_can_commit", mock.AsyncMock(return_value=False))
+    with connect_to_one_url(alliance, "admin", timeout_seconds=2) as client:
+        assert client.load_table("unanswered", ROWS).row_count == 1
 
 
 def test_driver_cancels_a_submission_that_outlasts_its_timeout(alliance):

@@ -96,3 +96,14 @@ def test_submission_without_a_catalog_names_the_owner(create_alliance, fault):
         alliance.connect("bank_01").submit(
             contract | {"sql": "SELECT amount FROM bank_02.fees"}, timeout_seconds=8
         )
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="no contract can be planned")
+def test_submission_without_any_catalog_returns_a_waiting_run(create_alliance):
+    alliance = create_alliance(bank_count=2, nodes_per_bank=1, synthetic_row_count=0)
+    alliance.kill_node("bank_02", 0)
+    contract = create_contract(owners=["bank_02"], escrows=["bank_01"], parameters={})
+    run = alliance.connect("bank_01").submit(
+        contract | {"sql": "SELECT amount FROM bank_02.fees"}, timeout_seconds=2
+    )
+    assert run.state == "pending_approval"

@@ -90,3 +90,27 @@ def test_calls_of_a_killed_worker_are_repeated(run_scenario, single_calls, monke
     async def _(escrow):
         await plan_backlog(escrow.engine)
         assert len(single_calls) == CALL_COUNT + 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a batch is served in order")
+def test_third_call_precedes_the_backlog_of_a_colleague(run_scenario, single_calls, monkeypatch):
+    call, requesters = pipeline.CallPipeline.call, []
+
+    async def record_call(self, priority, *arguments):
+        result = await call(self, priority, *arguments)
+        requesters.append(priority.requester)
+        return result
+
+    monkeypatch.setattr(pipeline.CallPipeline, "call", record_call)
+
+    @run_scenario(owner_count=0)
+    async def _(escrow):
+        async def create_plan(requester, index):
+            with attribute_work(requester):
+                await escrow.engine.create_plan(PlanRequest((("sql", f"SELECT {index}"),), ()))
+
+        calls = [("bank_01/busy", index) for index in range(CALL_COUNT)]
+        calls += [("bank_01/other", CALL_COUNT + index) for index in range(3)]
+        await asyncio.gather(*(create_plan(*item) for item in calls))
+
+    assert "bank_01/other" not in requesters[4:]

@@ -118,3 +118,17 @@ def test_unmeasured_size_releases_nothing(run_scenario, argument, function):
 
 def test_approval_without_a_size_outlasts_the_upgrade():
     assert run_simulation(run_after_upgrade(None))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the plan has no guard")
+def test_officer_adds_a_size_to_a_contract_without_one():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await apply_policy(workload.world, OWNERS[0], 1)
+            contract_id = (await submit_draft(workload)).contract_id
+            with suppress(InvalidContractError):
+                return await approve_contract(workload.world, OWNERS[0], contract_id, SIZE)
+
+    info = run_simulation(run_scenario())
+    assert info is not None
+    assert info.state == "approved"

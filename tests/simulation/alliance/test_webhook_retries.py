@@ -12,9 +12,10 @@ from consentry.node import webhook_sender
 from tests.support.simulator.runner import run_simulation
 
 RETRY_DELAY_SECONDS_MAX = 60  # docs/http-api.md
+BACKLOG_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="five retries a second")
 
 
-@pytest.mark.parametrize("notification_count", [5, 60, 120])
+@pytest.mark.parametrize("notification_count", [5, 60, 120, pytest.param(500, marks=BACKLOG_MARK)])
 def test_timed_out_notification_is_retried_within_60_seconds(notification_count, monkeypatch):
     failure_times, retry_delays, tasks = {}, [], []
 

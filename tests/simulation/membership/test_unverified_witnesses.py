@@ -292,3 +292,30 @@ def test_replaced_document_is_not_announced():
     edit = Edit(ANNOUNCE, "get_own_document() != document", "get_own_document() is None")
     with apply_mutation([edit]), pytest.raises(Violation, match="was announced"):
         run_simulation(replace_document_during_comparison())
+
+
+@pytest.mark.xfail(strict=True, raises=Violation, reason="the witness equals a peer's forgery")
+@pytest.mark.usefixtures("witnesses_without_mac")
+def test_witness_of_0_6_0_with_lost_key_starts_hold():
+    run_simulation(lose_revocation_with_lost_key(is_key_id_reused=False, expects_hold=True))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only announcements are compared first"
+)
+def test_peer_cannot_fetch_a_diverged_document():
+    """A peer on release 0.6.0 would adopt it, and forget the revocation of node 2's key."""
+
+    async def run_scenario():
+        world = (await start_alliance(0, {OWNER: 3})).world
+        identity, snapshot = world.identities[OWNER], take_snapshot(world, OWNER)
+        await rotate_keys(world, OWNER, [2])
+        lost_document = world.identities[OWNER].info
+        roll_back_with_identity(world, snapshot, identity.skip_lost_versions().add_keys())
+        await asyncio.sleep(10)
+        peer, node = list_peer_machines(world)[0], world.list_machines(OWNER)[0].node
+        request = GetDocuments({lost_document.verify_key: lost_document.version})
+        documents = await peer.process.run(peer.transport.call, node, request)
+        return [item for item in documents if are_diverged(item, lost_document)]
+
+    assert run_simulation(run_scenario()) == []

@@ -16,6 +16,7 @@ import consentry
 from consentry.client.endpoint import Endpoint
 from consentry.model.errors import OverloadedError, RevocationPendingError
 from consentry.node.certificates import create_authority
+from consentry.runtime.overload import SilenceCounter
 from consentry.wire.views import RevocationStatus
 from tests.support.api.stubs import CONTRACT, wait_until
 
@@ -301,3 +302,19 @@ def test_notebook_rendering_escapes_html(member, client):
 def test_import_is_light(module, heavy_modules):
     command = [sys.executable, "-c", f"import sys, {module}; print(*sys.modules)"]
     assert not heavy_modules & set(subprocess.check_output(command, text=True).split())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each silence triples the timeout")
+def test_nodes_that_pause_in_turn_keep_the_silence_timeout(member, client, monkeypatch):
+    get_factor, factors = SilenceCounter.get_timeout_factor, []
+
+    def record_factor(counter, now):
+        factors.append(get_factor(counter, now))
+        return factors[-1]
+
+    monkeypatch.setattr(SilenceCounter, "get_timeout_factor", record_factor)
+    for node in member.nodes:
+        node.pause()
+        client.submit(CONTRACT)
+        node.resume()
+    assert max(factors) < 2

@@ -63,3 +63,16 @@ def test_only_a_node_with_peers_can_log_a_release_that_is_refused(node_count, cl
 
 def test_record_from_the_far_future_does_not_lift_the_bound():
     assert not is_release_valid(Acknowledgment(TARGET, "officer", release_time_max=1e12), 86400, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing orders the two records")
+@pytest.mark.parametrize(
+    ("acknowledgment", "closure"),
+    [
+        (ScopeRecord(TARGET, "officer"), SENT),
+        (Acknowledgment(TARGET, "officer", release_time_max=ACKNOWLEDGED_AT), None),
+    ],
+    ids=["acknowledgment_of_0_6_0", "no_byte_count"],
+)
+def test_release_a_minute_after_an_acknowledgment_is_reported(acknowledgment, closure):
+    assert not is_release_valid(acknowledgment, 60, 3, closure)

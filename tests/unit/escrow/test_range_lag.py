@@ -138,3 +138,18 @@ def test_caller_without_stream_learns_nothing():
 
     assert run_simulation(check_stream(ESCROW))
     assert not run_simulation(check_stream(OTHER_ESCROW))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the node counts as loaded")
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        pytest.param({"other_stream_seconds": (2,) * 3}, id="slow_scanners"),
+        # The pacer reports no rate for a link that loses packets without delaying them.
+        pytest.param({"other_stream_seconds": (2,) * 50, "link_rate": math.inf}, id="lossy_link"),
+    ],
+)
+def test_degraded_replica_with_over_three_streams_adds_less_than_two_seconds(arguments):
+    seconds, _ = run_part_ranges(100, **arguments)
+
+    assert seconds < HEALTHY_SECONDS + 2

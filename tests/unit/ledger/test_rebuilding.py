@@ -272,3 +272,10 @@ def test_rebuild_replays_the_redo_log_without_its_stored_frame_id(path, tmp_path
         database.set_initialized(False)
         keys = {key for (key,) in database.connection.execute("SELECT key FROM records")}
     assert keys == {"only/in/log", *(record.key for record in RECORDS)}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a start repairs only one index")
+def test_only_replica_starts_with_intact_records_and_two_corrupt_indexes(path):
+    for page in list_index_pages(path)[:2]:
+        flip_bit(path, page.start)
+    assert find_open_error(path, rebuilds_if_corrupt=False) is None
