@@ -6,7 +6,8 @@
   majority, and stores it as `release_time_max`. A release with a later time did not precede the revocation, however the clocks were set.
 - **Limits:** With several nodes, a release can be in flight during that read, so the bound is at least 5 s after it. A node that has missed the revocation also
   logs a release that the others refuse, so the bound applies only if the closing record shows bytes. The hour remains for the others, and as a cap if the trail has a
-  record from the far future. An acknowledgment of 0.6.0 has only its time: it allows the hour, or five minutes if the member never had a second node.
+  record from the far future. An acknowledgment of 0.6.0 has only its time: it allows the hour. Five minutes for a member with one node
+  were tried, and undone: a model-run test showed that they fail an intact export of 0.6.0 for good after a clock's correction, which has the same bytes as a late release.
 - **Cost:** One more ledger read per revocation, concurrent with the closing of its permits and with its witness. The acknowledgment has 26 more bytes.
   In three alternating runs of 150 revocations at three nodes on a busy machine, the median was 31, 30 and 29 ms before, and 36, 29 and 35 ms after.
   The nodes' CPU time per revocation rose by 0.4 to 1.4 ms, from 25 to 28 ms.

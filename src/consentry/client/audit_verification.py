@@ -53,7 +53,6 @@ _VerifiedAttempt = tuple[Attempt, Contract, tuple[str, ...], dict[str, str]]
 _Signers = dict[str, dict[bytes, Roster]]
 
 CLOCK_SKEW_SECONDS_MAX = 3600.0  # Between the nodes of the exporter
-_CLOCK_STEP_SECONDS_MAX = 300.0  # Of an only node, if an acknowledgment has no `release_time_max`
 LINE_BYTES_MAX = 64 * 1024 * 1024
 PROBLEM_COUNT_MAX = 100
 _RECENT_PERMIT_COUNT = 1000  # A `target_size` record is written together with its permit
@@ -347,16 +346,13 @@ class _ReleaseVerifier:
         has_started = self._has_one_node or (closure is not None and closure.byte_count > 0)
         for revocation in revocations:
             delay_seconds = line.time - revocation.acknowledged_at
-            time_max, tolerance_seconds = revocation.release_time_max, CLOCK_SKEW_SECONDS_MAX
-            if time_max is None:
-                if self._has_one_node:
-                    tolerance_seconds = _CLOCK_STEP_SECONDS_MAX
-            elif has_started and line.time > time_max:
+            time_max = revocation.release_time_max
+            if time_max is not None and has_started and line.time > time_max:
                 raise InvalidExportError(
                     "it is later than every release that preceded a revocation which covers it "
                     f"({delay_seconds:+.3f} s from the acknowledgment)"
                 )
-            if delay_seconds > tolerance_seconds:
+            if delay_seconds > CLOCK_SKEW_SECONDS_MAX:
                 raise InvalidExportError(
                     f"its time is {delay_seconds:.0f} s after the acknowledgment of a revocation, "
                     "which only a wrong clock at one of the member's nodes could explain"

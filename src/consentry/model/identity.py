@@ -128,6 +128,7 @@ class Roster:
         self.former_members: dict[str, MemberInfo] = {}
         # By member id: enough earlier documents to list the keys that the latest one has dropped
         self.earlier_documents: dict[bytes, list[MemberInfo]] = {}
+        self.last_seen_documents: dict[bytes, MemberInfo] = {}  # By `retain_expiring_keys`
 
     def __contains__(self, name: object) -> bool:
         return name in self._members

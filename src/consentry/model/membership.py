@@ -162,10 +162,19 @@ def merge_keys(documents: Iterable[MemberInfo]) -> tuple[NodeKey, ...]:
 
 def retain_expiring_keys(roster: Roster, document: MemberInfo) -> None:
     """Keep `document` if no earlier one has its older keys, which later versions will drop."""
-    if old_keys := {key.verify_key for key in document.keys[: -KEY_COUNT_MAX // 2]}:
-        retained = roster.earlier_documents.setdefault(document.verify_key, [])
-        if old_keys.difference(key.verify_key for item in retained for key in item.keys):
-            retained.append(document)
+
+    def retain_document(candidate: MemberInfo, keys: Iterable[NodeKey]) -> None:
+        if old_keys := {key.verify_key for key in keys}:
+            retained = roster.earlier_documents.setdefault(document.verify_key, [])
+            if old_keys.difference(key.verify_key for item in retained for key in item.keys):
+                retained.append(candidate)
+
+    previous = roster.last_seen_documents.get(document.verify_key, document)
+    roster.last_seen_documents[document.verify_key] = document
+    if previous.version < document.version:  # This member may have missed the versions between.
+        current_keys = {key.verify_key for key in document.keys}
+        retain_document(previous, (k for k in previous.keys if k.verify_key not in current_keys))
+    retain_document(document, document.keys[: -KEY_COUNT_MAX // 2])
 
 
 def _rank_key_state(key: NodeKey) -> tuple[bool, bool]:

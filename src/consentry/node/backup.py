@@ -137,9 +137,10 @@ async def _complete_copy(source: Path, destination: Path, node_count: int) -> bo
         missing_blobs = []
         for live in blobs:
             name = f"{BLOB_DIRECTORY_NAME}/{live.blob.blob_id}"
-            if not (destination / name).exists():
+            if not _has_size(destination / name, live.blob.byte_count):
                 _copy_file(source / name, destination / name)
-                if not (destination / name).exists():
+                if not _has_size(destination / name, live.blob.byte_count):
+                    (destination / name).unlink(missing_ok=True)  # Copied while it was written
                     missing_blobs.append(live)
         return missing_blobs
 
@@ -186,6 +187,10 @@ def _copy_file(source: str | Path, destination: str | Path) -> None:
             status = os.stat(source)  # Before the copy, so that a concurrent write changes it
             shutil.copy(source, destination)
             os.utime(destination, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def _has_size(path: Path, byte_count: int) -> bool:
+    return path.exists() and path.stat().st_size == byte_count
 
 
 def _get_version(path: str | Path) -> tuple[int, int]:

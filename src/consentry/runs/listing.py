@@ -21,6 +21,7 @@ from consentry.wire.api import PAGE_SIZE_MAX
 from consentry.wire.runs import RunRecord, get_requester, get_run_key
 
 _TIMEOUT_SECONDS = 3.0
+_FALLBACK_DELAY_SECONDS = 1.0
 SCAN_RECORD_COUNT = 1000  # Per index and request to a member
 SEARCH_SECONDS = 2.0  # A listing starts no further scan after this time, and returns a cursor.
 _PAGE_SIZE = 250
@@ -121,10 +122,15 @@ class RunListing:
     async def _fetch_page(self, member: str, query: ListReceivedRuns) -> RunPage | None:
         poll_members, get_time = self._resources.poll_members, asyncio.get_running_loop().time
         deadline = get_time() + _TIMEOUT_SECONDS
-        page = (await poll_members({member: ScanReceivedRuns(query)}, _TIMEOUT_SECONDS)).get(member)
-        if page is None and (seconds := deadline - get_time()) > 0:  # It may be at version 6.
+        request = ScanReceivedRuns(query)
+        scan = self._resources.tasks.start(poll_members({member: request}, _TIMEOUT_SECONDS))
+        # At version 6, the scan fails only once every node has answered, and one may be paused.
+        await asyncio.wait([scan], timeout=_FALLBACK_DELAY_SECONDS)
+        page = scan.result().get(member) if scan.done() else None
+        if page is None and (seconds := deadline - get_time()) > 0:
             reports = (await poll_members({member: query}, seconds)).get(member)
             page = None if reports is None else RunPage(reports)
+        page = page or (await scan).get(member)
         if page is None or (page.cursor and query.cursor and page.cursor >= query.cursor):
             return None
         reports = [item for item in page.reports if get_requester(item.status.run_id) == member]

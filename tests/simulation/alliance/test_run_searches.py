@@ -9,7 +9,7 @@ from consentry.runs import listing
 from consentry.runs.listing import ListReceivedRuns, RunPage, ScanReceivedRuns
 from tests.simulation.alliance.test_backlog_cost import count_rows
 from tests.support.simulator.alliance.clients import call_any_node
-from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.scenarios import pause_machine, start_workload
 from tests.support.simulator.alliance.users import ANALYST, Analyst
 from tests.support.simulator.alliance.workload import ESCROW, OWNERS, REQUESTER
 from tests.support.simulator.runner import run_simulation
@@ -100,6 +100,20 @@ def test_search_finds_an_old_run_beside_protocol_version_6(is_caller_older):
             else:
                 del requester.transport.dispatcher._handlers[ScanReceivedRuns]
                 assert await list_run_ids(workload, RECIPIENT, 100, "oldest") == run_ids[-1:]
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("paused_index", range(3))
+def test_paused_node_of_a_member_at_protocol_version_6_hides_no_run(paused_index):
+    async def run_scenario():
+        async with start_workload(0, (REQUESTER,)) as workload:
+            run_ids = await submit_runs(workload, ["usual"] * 2)
+            machines = workload.world.list_machines(REQUESTER)
+            for machine in machines:
+                del machine.transport.dispatcher._handlers[ScanReceivedRuns]
+            pause_machine(workload, machines[paused_index], 20)
+            assert await list_run_ids(workload, RECIPIENT, 100, "") == run_ids
 
     run_simulation(run_scenario())
 

@@ -83,7 +83,7 @@ async def end_recovery_with_blank_majority(node_count):
 def test_recovery_does_not_end_with_blank_ledgers_while_a_node_is_missing(node_count):
     run_simulation(end_recovery_with_blank_majority(node_count))
     target = "ledger.replication.recovery:Recovery.waive_missing_nodes"
-    edit = Edit(target, "self._history.get_state().is_complete", "True")
+    edit = Edit(target, "state.is_complete and state.record is not None", "True")
     with apply_mutation([edit]), pytest.raises(Violation, match="blank ledgers"):
         run_simulation(end_recovery_with_blank_majority(node_count))
 
@@ -105,10 +105,29 @@ def test_end_of_recovery_with_disagreeing_clocks_has_no_effect():
     run_simulation(run_scenario())
 
 
-def test_recovery_can_end_while_the_clocks_differ_by_seconds():
+def test_recovery_does_not_end_with_directories_that_have_never_started():
+    """They may be images from before the first start, and the missing node may have data."""
+
     async def run_scenario():
         world = World(0, {"bank": 3}, ClockMachine)
         first, second, _ = world.list_machines("bank")
+        first.boot()
+        second.boot()
+        await asyncio.sleep(5)
+        with pytest.raises(ConflictError, match="whole ledger"):
+            await first.process.create_task(first.ledger.end_recovery_wait("admin", "test"))
+
+    run_simulation(run_scenario())
+
+
+def test_recovery_can_end_while_the_clocks_differ_by_seconds():
+    async def run_scenario():
+        world = World(0, {"bank": 3}, ClockMachine)
+        await world.boot_all()
+        await asyncio.sleep(10)
+        first, second, third = world.list_machines("bank")
+        for machine in (first, second, third):
+            machine.crash()
         second.clock_error = 3.0
         first.boot()
         second.boot()

@@ -38,11 +38,17 @@ def is_release_valid(acknowledgment, delay_seconds, node_count, closure=SENT):
     return True
 
 
-def test_release_59_minutes_after_an_acknowledged_revocation_is_reported():
-    """The acknowledgment is of release 0.6.0. With one node, both times are of one clock."""
-    assert not is_release_valid(ScopeRecord(TARGET, "officer"), 59 * 60, 1)
-    assert is_release_valid(ScopeRecord(TARGET, "officer"), 59 * 60, 3)
-    assert not is_release_valid(ScopeRecord(TARGET, "officer"), 61 * 60, 3)
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_release_59_minutes_after_an_acknowledged_revocation_is_reported(node_count):
+    value = Acknowledgment(TARGET, "officer", release_time_max=ACKNOWLEDGED_AT)
+    assert not is_release_valid(value, 59 * 60, node_count)
+
+
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_export_of_0_6_0_still_verifies_after_a_clock_was_set_back(node_count):
+    """Its acknowledgment has only a time."""
+    assert is_release_valid(ScopeRecord(TARGET, "officer"), 20 * 60, node_count)
+    assert not is_release_valid(ScopeRecord(TARGET, "officer"), 61 * 60, node_count)
 
 
 @pytest.mark.parametrize("node_count", [1, 3])

@@ -77,11 +77,16 @@ def test_rotations_continue_beyond_the_key_limit():
     assert all(roster.find_key("bank_01", key.key_id) for key in (*first.keys, *identity.keys))
 
 
-def test_export_verifies_with_a_key_that_neither_the_file_nor_the_latest_document_lists():
+@pytest.mark.parametrize("misses_versions", [False, True])
+def test_export_verifies_with_a_key_that_neither_the_file_nor_the_latest_document_lists(
+    misses_versions,
+):
     identity, documents = create_member("bank_01", ENDPOINTS), []
     for _ in range(3 * KEY_COUNT_MAX // len(ENDPOINTS)):
         documents.append(identity.info)
         identity = identity.add_keys().retire_keys()
+    if misses_versions:
+        documents = [documents[0], documents[1], documents[60], documents[-1]]
     trail = Trail()
     exporter_roster = trail.log._environment.roster
     exporter_roster.former_members["bank_09"] = documents[-1]
@@ -90,7 +95,7 @@ def test_export_verifies_with_a_key_that_neither_the_file_nor_the_latest_documen
     header = msgspec.json.decode(trail.export_lines()[0], type=HeaderLine)
     assert len(header.documents) <= 6
 
-    for member_file in (documents[0], documents[60], documents[-1]):
+    for member_file in (documents[0], documents[len(documents) // 2], documents[-1]):
         roster = Roster([member_file])
         _adopt_documents(header.documents, {"bank_01": {member_file.verify_key: roster}})
         for key in (key for document in documents for key in document.keys[-len(ENDPOINTS) :]):

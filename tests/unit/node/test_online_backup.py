@@ -39,9 +39,10 @@ def running_node(directory, monkeypatch):
     monkeypatch.setattr(backup, "_POLL_SECONDS", 0.0)
 
 
+@pytest.mark.parametrize("is_partly_copied", [False, True])
 @pytest.mark.parametrize("blob_id", [RESULT, NEW_PART], ids=["result", "part"])
 def test_online_backup_succeeds_if_a_blob_is_deleted_meanwhile(
-    directory, tmp_path, monkeypatch, blob_id
+    directory, tmp_path, monkeypatch, blob_id, is_partly_copied
 ):
     """The blob is stored after the first pass over the files, and deleted before the second."""
     if blob_id == NEW_PART:
@@ -49,10 +50,13 @@ def test_online_backup_succeeds_if_a_blob_is_deleted_meanwhile(
         value = encode(LiveBlob(BlobDirectory(directory / "blobs").describe(NEW_PART), None))
         asyncio.run(store_record(directory, Record(f"blob/{NEW_PART}", value, 0.0, "blobs")))
     (directory / "blobs" / blob_id).unlink()
+    if is_partly_copied:
+        (directory / "blobs" / blob_id).write_text("9")
     copy_running_database = backup.copy_running_database
 
     def copy_and_delete_blob(*arguments):
         has_all_frames = copy_running_database(*arguments)
+        (directory / "blobs" / blob_id).unlink(missing_ok=True)
         with ThreadPoolExecutor() as executor:  # The backup may be running an event loop.
             deletion = store_record(directory, Record(f"closed/blob/{blob_id}", b"", 1.0))
             executor.submit(asyncio.run, deletion).result()

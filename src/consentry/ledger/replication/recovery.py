@@ -122,7 +122,8 @@ class Recovery:
             )
         if self._is_finished:
             raise ConflictError(f"node {self._environment.node} is not waiting for recovery")
-        if missing_nodes and not self._history.get_state().is_complete:
+        state = self._history.get_state()  # A directory that has never started has no record.
+        if missing_nodes and not (state.is_complete and state.record is not None):
             raise ConflictError(
                 "no reachable node has a whole ledger, so the only one may be at "
                 f"{' or '.join(map(str, missing_nodes))}. Start those nodes, or restore a backup. "
