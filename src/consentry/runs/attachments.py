@@ -1,8 +1,6 @@
 """Resolves the attachments of a draft into the terms that its contract binds."""
 
-import asyncio
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -11,13 +9,12 @@ from consentry.consent.resources.data import BlobResources
 from consentry.ir.plan import ATTACHED_SCHEMA, Column, TableSchema
 from consentry.model.conversion import suggest_name
 from consentry.model.documents import reraise_as
-from consentry.model.errors import InvalidContractError, NotFoundError, UnavailableError
+from consentry.model.errors import InvalidContractError, NotFoundError
 from consentry.model.identity import User
 from consentry.protocol.attaching import find_widened_term
 from consentry.protocol.issuing import ORIGIN_COUNT_MAX
 from consentry.runs.delivery import Deliveries
 from consentry.runs.frames import FrameStore
-from consentry.runtime.cache import LruCache
 from consentry.runtime.tasks import gather_or_cancel
 from consentry.wire.attachments import (
     AttachedFrame,
@@ -31,8 +28,6 @@ from consentry.wire.runs import ResultReference
 
 # A standing contract may be submitted this long after an attached run with the same `valid_for`.
 _SHORTENING_SECONDS_MAX = 3600.0
-_SCHEMA_COUNT_MAX = 256
-_SCHEMA_REUSE_SECONDS = 60.0  # Since its last use. Clients retry sooner.
 
 
 @dataclass(frozen=True, slots=True)
@@ -55,34 +50,6 @@ class AttachmentResolver:
         self._resources = resources
         self._deliveries = deliveries
         self._frames = FrameStore(resources)
-        # The deliveries for unfinished drafts, and the time of their last use. By user and run id
-        self._schemas: LruCache[tuple[str, str], tuple[ResultReference, bytes, float]] = LruCache(
-            _SCHEMA_COUNT_MAX
-        )
-
-    @contextmanager
-    def reuse_schemas(self, user: User, draft: ContractDraft) -> Iterator[None]:
-        """Keep each attached run's schema for this context, and for a retry of its failure."""
-        is_retryable = False
-        try:
-            yield
-        except UnavailableError:
-            is_retryable = True
-            raise
-        finally:
-            if not is_retryable:
-                for item in draft.attachments.values():
-                    self._schemas.discard((user.name, item.run_id or ""))
-
-    async def _get_schema(self, user: User, run_id: str) -> tuple[ResultReference, bytes]:
-        key, get_time = (user.name, run_id), asyncio.get_running_loop().time
-        entry = self._schemas.get(key)
-        if entry is not None and get_time() - entry[2] < _SCHEMA_REUSE_SECONDS:
-            result, message, _ = entry
-        else:
-            result, message = await self._deliveries.fetch_schema(user, run_id)
-        self._schemas.put(key, (result, message, get_time()))
-        return result, message
 
     async def resolve_attachments(
         self, user: User, draft: ContractDraft
@@ -124,7 +91,7 @@ class AttachmentResolver:
 
     async def _resolve_run(self, user: User, name: str, run_id: str) -> ResolvedAttachment:
         """A function chooses its result's columns, so only a delivery may disclose them."""
-        result, message = await self._get_schema(user, run_id)
+        result, message = await self._deliveries.fetch_schema(user, run_id)
         if (terms := result.terms) is None:
             raise InvalidContractError(
                 f"attachments.{name}: a release before 0.6.0 computed the result; run it again"

@@ -95,26 +95,40 @@ class Drafter:
         self, user: User, draft: ContractDraft, *, is_preview: bool = False
     ) -> SignedContract:
         """A preview renews no frame, so it must not be proposed."""
-        with (
-            attribute_work(f"{self._resources.member}/{user.name}"),
-            self._attachments.reuse_schemas(user, draft),
-        ):
-            entry = await self._create_contract(user, draft, is_preview)
+        with attribute_work(f"{self._resources.member}/{user.name}"):
+            self._check_members(draft)
+            if any(item.run_id is not None for item in draft.attachments.values()):
+                await self._require_catalogs_before_delivery(draft)
+            # P2: an attached run's schema is a delivery, so no other request may reuse it.
+            attached = await self._attachments.resolve_attachments(user, draft)
+            entry = await self._create_contract(user, draft, attached, is_preview)
             unreviewed = await preview_unreviewed_conditions(self._resources, entry)
             if unreviewed == Conditions():
                 return entry
             # As the contract's own conditions, they need an officer of each owner that lacks them.
             draft = replace(draft, conditions=draft.conditions.merge(unreviewed))
-            return await self._create_contract(user, draft, is_preview)
+            return await self._create_contract(user, draft, attached, is_preview)
+
+    async def _require_catalogs_before_delivery(self, draft: ContractDraft) -> None:
+        """Raise `UnavailableError` now, since each retry would repeat the attached deliveries."""
+        if all(map(self._catalogs.has_catalog, draft.owners)):
+            return
+        self._catalogs.prefetch_catalogs(draft.owners)
+        table_names = await self._resources.engine.find_tables(_list_queries(draft))
+        owners = _list_named_owners(draft, table_names)
+        await gather_or_cancel(map(self._catalogs.require_catalog, owners))
+        catalogs = await self._catalogs.get_catalogs(draft.owners)
+        if missing := [name for name in owners if name not in catalogs]:
+            raise UnavailableError(f"the catalog of {', '.join(missing)} is not available")
 
     async def _create_contract(
-        self, user: User, draft: ContractDraft, is_preview: bool
+        self, user: User, draft: ContractDraft, attached: list[ResolvedAttachment], is_preview: bool
     ) -> SignedContract:
         resources, member = self._resources, self._resources.member
         started_at = asyncio.get_running_loop().time()
-        attached = await self._attachments.resolve_attachments(user, draft)
-        draft = add_implied_terms(draft, attached) if attached else draft
-        self._check_members(draft)
+        if attached:
+            draft = add_implied_terms(draft, attached)
+            self._check_members(draft)
         recipients = draft.recipients or (f"{member}/{user.name}",)
         candidates = [] if draft.escrows else self._rank_escrows(draft, recipients)
         others = [*draft.owners, *draft.approvers]
@@ -133,12 +147,8 @@ class Drafter:
         if not all(map(self._catalogs.has_catalog, draft.owners)):
             table_names = await resources.engine.find_tables(_list_queries(draft))
             resources.tasks.start(self._prefetch_plan(draft, attached, parameters, table_names))
-            named_owners = {owner for owner, _ in table_names}
-            await gather_or_cancel(
-                self._catalogs.require_catalog(name)
-                for name in draft.owners
-                if name in named_owners
-            )
+            named_owners = _list_named_owners(draft, table_names)
+            await gather_or_cancel(map(self._catalogs.require_catalog, named_owners))
         catalogs = await self._catalogs.get_catalogs(members)
         if table_names is None:
             table_names = _guess_tables(draft, catalogs)
@@ -496,6 +506,11 @@ def _check_counted_tables(
                 "lookup table. Attach a lookup table as a frame. If its rows should count, select "
                 "count(DISTINCT ...) of one of its columns"
             )
+
+
+def _list_named_owners(draft: ContractDraft, table_names: Sequence[_TableName]) -> list[str]:
+    named_owners = {owner for owner, _ in table_names}
+    return [name for name in draft.owners if name in named_owners]
 
 
 def _add_stale_subject(schema: TableSchema, stale_tables: _StaleTables) -> TableSchema:

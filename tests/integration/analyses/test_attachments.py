@@ -232,7 +232,7 @@ def create_chain(alliance, table="payments", **fields):
     return first, second, lambda: submit(alliance, sql, {"ids": second}, owners=["bank_02"])
 
 
-def test_retries_of_a_submission_deliver_the_attached_schema_once(create_alliance):
+def test_retries_of_a_submission_neither_deliver_nor_keep_the_attached_schema(create_alliance):
     alliance = create_alliance(
         bank_count=3, nodes_per_bank=1, synthetic_row_count=0, policy=create_policy()
     )
@@ -245,7 +245,13 @@ def test_retries_of_a_submission_deliver_the_attached_schema_once(create_allianc
     sql = "SELECT count(*) FROM attached.rows JOIN bank_03.payments USING (account_id)"
     with pytest.raises(TimeoutError, match="catalog of bank_03"):
         analyst.submit(terms | {"sql": sql}, attachments={"rows": first}, timeout_seconds=5)
-    assert len(list_records(alliance, "bank_02", first, "delivery")) == 1
+    assert not list_records(alliance, "bank_02", first, "delivery")
+    revocation = alliance.connect("bank_02", "officer").revoke(contract_id=first.contract_id)
+    assert revocation.state == "acknowledged"
+    contract = terms | {"owners": ["bank_02"], "sql": "FROM attached.rows, bank_02.payments"}
+    for send_draft in (analyst.explain, analyst.submit):
+        with pytest.raises(RefusedError, match="revoked"):
+            send_draft(contract, attachments={"rows": first})
 
 
 def test_revoking_an_origin_ends_every_derived_result(alliance):
