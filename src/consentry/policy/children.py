@@ -8,6 +8,7 @@ from consentry.contracts.parameters import create_parameters, get_python_value
 from consentry.contracts.standing import create_child, get_window_end, get_windows
 from consentry.ir.plan import PlanRequest
 from consentry.model.errors import InvalidContractError
+from consentry.policy.parameter_kinds import keeps_default_kind
 from consentry.policy.parameter_uses import is_converted_to_text, is_only_searched, is_used_as_list
 from consentry.policy.retyped_flows import has_retyped_flows
 from consentry.wire.contract import Contract, is_recipient
@@ -62,7 +63,7 @@ def verify_child(parent_id: str, parent: Contract, child: Contract) -> None:
         if end is None or end not in range(first_end, windows.ends.stop, windows.ends.step):
             raise InvalidContractError("$window_end is not the end of a window of the schedule")
         expected |= {item.name: item for item in create_parameters(windows.get_values(end))}
-    # 4. Each other value is the parent's, or within its limits.
+    # 4. Each other value is the parent's, or within its limits and of its default's kind.
     if [item.name for item in child.parameters] != list(expected):
         raise InvalidContractError("the run has other parameters than its contract")
     for item in child.parameters:
@@ -75,4 +76,11 @@ def verify_child(parent_id: str, parent: Contract, child: Contract) -> None:
             raise InvalidContractError(
                 f"parameters.{item.name}: {item.value[:80]} is outside its limits, which allow "
                 f"{limits[item.name].describe_values()}"
+            )
+        default = expected[item.name]
+        if not keeps_default_kind(child.computation, item, default, limits[item.name]):
+            raise InvalidContractError(
+                f"parameters.{item.name}: a value of the type {item.type} could change the result "
+                f"that was approved for its default of the type {default.type}. Pass a value of "
+                "that type, or submit a contract whose default has this one"
             )

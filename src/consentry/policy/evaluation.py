@@ -26,6 +26,7 @@ from consentry.policy.guards import (
     find_token_violations,
     find_unmeasured_size,
 )
+from consentry.policy.parameter_kinds import keeps_limit_kind
 from consentry.policy.parameter_readings import (
     is_boolean,
     iter_number_readings,
@@ -405,6 +406,12 @@ class _Matcher:
                 self._contract.computation, name, get_python_value(parameters[name]), limits
             ):
                 self.notes.append(f"${name} is outside the limits of template {template.name!r}")
+                return False
+            if not keeps_limit_kind(self._contract.computation, parameters[name], limits):
+                self.notes.append(
+                    f"${name} has the type {parameters[name].type}, which could evade the limits "
+                    f"of template {template.name!r}"
+                )
                 return False
         return self._evaluate_when(template) and self._allows_standing(template)
 

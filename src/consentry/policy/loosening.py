@@ -190,8 +190,11 @@ def _matches_less(old: Entry, new: Entry) -> bool:
         return True
     if isinstance(old, Rule) and isinstance(new, Rule):
         return old.action == new.action == "approve" and old.allow_join_keys > new.allow_join_keys
-    return (
-        isinstance(old, Template) and isinstance(new, Template) and old.parameters != new.parameters
+    if not (isinstance(old, Template) and isinstance(new, Template)):
+        return False
+    return old.parameters != new.parameters or any(
+        limits.has_integer_kind != new.parameters[name].has_integer_kind
+        for name, limits in old.parameters.items()
     )
 
 

@@ -80,6 +80,21 @@ _TEXT_USES = (
     rf" (?:starts_with|ends_with|regexp_\w+) \( {_OPERAND} , {{0}} \)",
     r" {0} is(?= (?:not )?null )",
 )
+# In these uses, the type of the result does not depend on that of the parameter.
+_OPERAND_TERMINATOR = (
+    r"(?= (?:$|(?:[,;)]|and|or|then|when|else|end|as|from|where|join|inner|left|group|having"
+    r"|qualify|order|limit|union|except|intersect) ))"
+)
+_COMPARED_USES = (
+    rf"(?<=[\w)\]\"']) (?:[<>]=?|==?|<>|!=|in) {{0}}{_OPERAND_TERMINATOR}",
+    r" (?:where|having|on|and|or|when|\() {0}(?= (?:[<>]=?|==?|<>|!=|is(?: not)? null) )",
+    rf" (?:any|in \( select unnest) \( {{0}} \)(?= \)|{_OPERAND_TERMINATOR})",
+    _CAST_USE,
+)
+_BOUND = r"(?:\$\w+|\d{1,15}|'')"
+_BETWEEN = re.compile(rf" between ({_BOUND}) and ({_BOUND}){_OPERAND_TERMINATOR}")
+_TYPE_FUNCTION = re.compile(r" (?:cast_to_type|replace_type|\w*typeof|get_type) \(")
+_INTEGER_DIVISION = re.compile(r" (?:/ /|\"//\"|divide \() ")
 # After any other token, a name may be an alias, whose type is not that of the table's column.
 _REFERENCE_PREFIX = r"(?:select|distinct|by|where|having|on|and|or|not|when|then|else|[^\w\s)\]']+)"
 _WRITTEN_TYPES = {
@@ -101,6 +116,32 @@ def is_converted_to_text(computation: PlanRequest, name: str) -> bool:
     """Return whether the SQL may convert `$name` to a scalar, which for a list is no item."""
     texts = _iter_remaining_texts(computation, name, *_SCALAR_USES, *_LIST_USES, _LENGTH_USE)
     return any(map(_TEXT_CONVERSION.search, texts))
+
+
+def is_only_compared(computation: PlanRequest, name: str) -> bool:
+    """Return whether each use of `$name` is a whole operand of a comparison or a non-text cast."""
+    return not _list_uncompared_texts(computation, name)
+
+
+def may_copy_type(computation: PlanRequest, name: str) -> bool:
+    """Return whether a function such as `cast_to_type` may receive the type of `$name`."""
+    return any(map(_TYPE_FUNCTION.search, _list_uncompared_texts(computation, name)))
+
+
+def may_divide_integers(computation: PlanRequest, name: str) -> bool:
+    """Return whether the type of `$name` may decide if `//` keeps the fraction."""
+    return any(map(_INTEGER_DIVISION.search, _list_uncompared_texts(computation, name)))
+
+
+def _list_uncompared_texts(computation: PlanRequest, name: str) -> list[str]:
+    parameter = _format_parameter(name)
+    use = re.compile("|".join(_COMPARED_USES).format(parameter))
+    texts = [normalize_tokens(sql) for _, sql in computation.queries]
+    kinds = {sql_type.partition("(")[0] for _, sql_type in computation.parameter_types}
+    # One float bound makes BETWEEN round its other bound too.
+    if "DOUBLE" not in kinds or kinds.isdisjoint({"BIGINT", "DECIMAL"}):
+        texts = [_BETWEEN.sub(r" >= \1 and '' <= \2", text) for text in texts]
+    return [text for text in texts if re.search(parameter, use.sub(" ''", text))]
 
 
 def is_only_searched(computation: PlanRequest, name: str) -> bool:

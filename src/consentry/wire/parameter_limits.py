@@ -24,6 +24,13 @@ class ParameterLimits(Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
     values: Any = None  # A list
     max_items: int | None = None
 
+    @property
+    def has_integer_kind(self) -> bool:
+        """Whether the limits have an `int`, and no fraction. `{min: 0.0}` is no integer limit."""
+        items = self.min, self.max, *(self.values or ())
+        has_fraction = any(isinstance(item, float) and not item.is_integer() for item in items)
+        return int in map(type, items) and not has_fraction
+
     def allows_value(
         self,
         value: Any,
@@ -46,6 +53,8 @@ class ParameterLimits(Struct, frozen=True, omit_defaults=True, forbid_unknown_fi
     def is_within(self, other: "ParameterLimits") -> bool:
         """Return whether `other` provably allows every value that these limits allow."""
         if other.max_items is not None and (self.max_items or math.inf) > other.max_items:
+            return False
+        if other.has_integer_kind and not self.has_integer_kind and self.values != []:
             return False
         if self.values is not None:
             return all(map(other._allows_item, self.values))
