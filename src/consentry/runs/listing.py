@@ -1,7 +1,6 @@
 """Finds a user's own runs, and those that name the user as a recipient at every member."""
 
 import asyncio
-import math
 from collections.abc import Awaitable, Callable, Sequence
 from functools import partial
 from typing import Annotated
@@ -48,7 +47,7 @@ class RunPage(Struct, frozen=True):
 
 
 class ScanReceivedRuns(Request[RunPage], frozen=True):
-    """Like `ListReceivedRuns`, but it reads at most `SCAN_RECORD_COUNT` runs of each index."""
+    """Like `ListReceivedRuns`, but it reads about `SCAN_RECORD_COUNT` runs of each index."""
 
     tag = "ScanReceivedRuns"
     query: ListReceivedRuns
@@ -205,7 +204,9 @@ class RunListing:
                 return merge_pages([RunPage(reports)], query.limit)
             cursor = runs[-1].submitted_at, runs[-1].run_id
             if (record_count := record_count + len(records)) >= SCAN_RECORD_COUNT:
-                # The cursor omits the id, since `recipient` may not see that run.
-                end = math.nextafter(cursor[0], math.inf), ""
-                return merge_pages([RunPage(reports, end)], query.limit)
+                # The cursor discloses its run, so the scan continues past one that is not visible.
+                if not recipient or coordinator.is_visible(
+                    await coordinator.get_report(cursor[1], query.user, 0.0), recipient
+                ):
+                    return merge_pages([RunPage(reports, cursor)], query.limit)
             await asyncio.sleep(0)  # Local reads do not yield to the event loop

@@ -8,6 +8,7 @@ import pytest
 from consentry.runs import listing
 from consentry.runs.listing import ListReceivedRuns, RunPage, ScanReceivedRuns
 from tests.simulation.alliance.test_backlog_cost import count_rows
+from tests.simulation.alliance.test_conditions import apply_policy
 from tests.support.simulator.alliance.clients import call_any_node
 from tests.support.simulator.alliance.scenarios import pause_machine, start_workload
 from tests.support.simulator.alliance.users import ANALYST, Analyst
@@ -114,6 +115,23 @@ def test_paused_node_of_a_member_at_protocol_version_6_hides_no_run(paused_index
                 del machine.transport.dispatcher._handlers[ScanReceivedRuns]
             pause_machine(workload, machines[paused_index], 20)
             assert await list_run_ids(workload, RECIPIENT, 100, "") == run_ids
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("search", ["", "hidden", "absent"])
+def test_cursor_names_no_run_that_the_requesters_member_has_not_approved(search):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            visible_ids = await submit_runs(workload, ["usual"] * 6)
+            await apply_policy(workload.world, REQUESTER, 1, rules=[])
+            for _ in range(9):
+                draft = workload.create_draft(recipients=(REQUESTER, RECIPIENT), title="hidden")
+                await Analyst(workload.world, REQUESTER).submit(draft)
+            _, unavailable, cursor = await list_page(workload, RECIPIENT, None, 100, search)
+            assert not unavailable
+            assert cursor[1] in visible_ids
+            assert await list_run_ids(workload, RECIPIENT, 100, "usual") == visible_ids
 
     run_simulation(run_scenario())
 

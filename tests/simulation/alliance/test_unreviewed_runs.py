@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from consentry.model.errors import InvalidContractError
 from consentry.wire.parameter_limits import ParameterLimits
 from tests.simulation.alliance.test_conditions import apply_policy, approve_contract
 from tests.simulation.alliance.test_planner_upgrade import finish_run
@@ -53,3 +54,24 @@ def test_run_is_refused_if_a_rule_fails_on_a_new_value(number, is_released):
 def test_approval_of_an_undecided_run_is_detected(edit):
     with apply_mutation([edit]):
         assert run_simulation(run_with_value(70))
+
+
+async def divide_by_value(number):
+    """Return the state of a run that divides by `number`, where an integer was approved."""
+    async with start_workload(0) as workload:
+        draft = workload.create_draft(run_parameters={"number": ParameterLimits(min=0, max=100)})
+        draft = replace(draft, sql=draft.sql.replace("*", "account_id // $number"))
+        world = workload.world
+        contract_id = (await finish_run(world, lambda a: a.submit(draft))).status.contract_id
+        values = {"number": number}
+        run = await finish_run(world, lambda a: a.start_run(contract_id, parameters=values))
+        return run.status.state
+
+
+def test_float_does_not_replace_an_approved_integer():
+    assert run_simulation(divide_by_value(2)) == "ready"
+    with pytest.raises(InvalidContractError, match="type DOUBLE"):
+        run_simulation(divide_by_value(2.5))
+    edit = Edit("policy.children:verify_child", "if not keeps_default", "if 0 and keeps_default")
+    with apply_mutation([edit]):
+        assert run_simulation(divide_by_value(2.5)) == "ready"
