@@ -9,6 +9,7 @@ from tests.simulation.alliance.test_conditions import apply_policy, approve_cont
 from tests.simulation.alliance.test_planner_upgrade import finish_run
 from tests.support.simulator.alliance.scenarios import start_workload
 from tests.support.simulator.alliance.workload import OWNERS
+from tests.support.simulator.loop import Violation
 from tests.support.simulator.mutation import Edit, apply_mutation
 from tests.support.simulator.runner import run_simulation
 
@@ -73,5 +74,5 @@ def test_float_does_not_replace_an_approved_integer():
     with pytest.raises(InvalidContractError, match="type DOUBLE"):
         run_simulation(divide_by_value(2.5))
     edit = Edit("policy.children:verify_child", "if not keeps_default", "if 0 and keeps_default")
-    with apply_mutation([edit]):
-        assert run_simulation(divide_by_value(2.5)) == "ready"
+    with apply_mutation([edit]), pytest.raises(Violation, match="P1"):
+        run_simulation(divide_by_value(2.5))
