@@ -203,10 +203,12 @@ class RunListing:
             if len(records) < page_size or len(reports) == query.limit:
                 return merge_pages([RunPage(reports)], query.limit)
             cursor = runs[-1].submitted_at, runs[-1].run_id
-            if (record_count := record_count + len(records)) >= SCAN_RECORD_COUNT:
-                # The cursor discloses its run, so the scan continues past one that is not visible.
-                if not recipient or coordinator.is_visible(
+            # The cursor discloses its run, so the scan continues past one that is not visible.
+            if (record_count := record_count + len(records)) >= SCAN_RECORD_COUNT and (
+                not recipient
+                or coordinator.is_visible(
                     await coordinator.get_report(cursor[1], query.user, 0.0), recipient
-                ):
-                    return merge_pages([RunPage(reports, cursor)], query.limit)
+                )
+            ):
+                return merge_pages([RunPage(reports, cursor)], query.limit)
             await asyncio.sleep(0)  # Local reads do not yield to the event loop
