@@ -17,6 +17,7 @@ from consentry.model.errors import (
     UnavailableError,
 )
 from consentry.model.identity import NodeId, User
+from consentry.runs.chunk_requests import ChunkRequests
 from consentry.runs.coordination import Coordinator, RunReport, create_not_recipient_error
 from consentry.runs.fetch import Fetch
 from consentry.runs.refusals import check_final_refusal, record_refusal
@@ -54,6 +55,7 @@ class Deliveries:
         self._unavailable_members: set[str] = set()
         self._reset_counts: Counter[NodeId] = Counter()  # Of the connection that fetches share
         self._checkpoints = ResultCheckpoints(resources)
+        self._chunk_requests = ChunkRequests()
 
     def start(self) -> None:
         self._checkpoints.start()
@@ -119,6 +121,7 @@ class Deliveries:
             offset,
             reserve_memory,
             self._checkpoints,
+            self._chunk_requests,
         )
         try:
             await self._prefetch_first_chunk(fetch, report)

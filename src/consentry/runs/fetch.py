@@ -25,6 +25,7 @@ from consentry.model.errors import (
 )
 from consentry.model.identity import NodeId
 from consentry.protocol.leases import LEASE_SECONDS, LEASE_WAIT_SECONDS, compute_lease_seconds
+from consentry.runs.chunk_requests import ChunkRequests
 from consentry.runs.result_checkpoints import ResultCheckpoints
 from consentry.runs.result_tokens import ResultOpener
 from consentry.runtime.tasks import Backoff, gather_or_cancel, wait_for_first
@@ -36,7 +37,7 @@ from consentry.wire.storage import RESULT_CHUNK_BYTES
 from consentry.wire.views import RunStatus
 
 _ATTEMPTS_PER_CHUNK = 4
-_CHUNK_TIMEOUT_SECONDS = 60.0
+_QUEUED_CHUNK_TIMEOUT_SECONDS = 1800.0  # While other fetches receive their chunks
 _TOKEN_CHECK_SECONDS = 0.25
 _RENEWAL_INTERVAL_SECONDS = LEASE_SECONDS / 3
 _RENEWAL_TIMEOUT_SECONDS = 120.0  # Closes a fetch that is paused, or has sent every byte
@@ -75,7 +76,9 @@ class Fetch:
         offset: int,
         reserve_memory: Callable[[], Awaitable[None]] | None,
         checkpoints: ResultCheckpoints,
+        chunk_requests: ChunkRequests,
     ) -> None:
+        self._chunk_requests = chunk_requests
         self._reserve_memory = reserve_memory  # None once the reservation exists
         self._is_memory_refused = False
         self._is_schema_only = is_schema_only
@@ -389,15 +392,16 @@ class Fetch:
     async def _request_chunk(
         self, delivery: _Delivery, node: NodeId, request: Request[ResultChunk]
     ) -> ResultChunk:
-        self._check_open()
-        connection = node, self._reset_counts[node]
-        delivery.unanswered[connection] += 1
-        try:
-            chunk = await self._resources.transport.call(node, request, _CHUNK_TIMEOUT_SECONDS)
-        except (DeliveryClosedError, OverloadedError):  # Unlike after a timeout, no chunk follows.
+        async with self._chunk_requests.admit_request(node, self._recipient):
+            self._check_open()
+            transport, connection = self._resources.transport, (node, self._reset_counts[node])
+            delivery.unanswered[connection] += 1
+            try:
+                chunk = await transport.call(node, request, _QUEUED_CHUNK_TIMEOUT_SECONDS)
+            except (DeliveryClosedError, OverloadedError):  # No chunk follows, unlike a timeout.
+                delivery.unanswered[connection] -= 1
+                raise
             delivery.unanswered[connection] -= 1
-            raise
-        delivery.unanswered[connection] -= 1
         return chunk
 
     def _end_delivery(self, delivery: _Delivery) -> None:
