@@ -22,11 +22,16 @@ _Interrupt = Callable[[Exception], None]
 class PreemptedError(OverloadedError):
     """The call has lost its slot to another requester, and may queue again."""
 
+    async def wait_for_restart(self) -> None:
+        """Return once the call may be repeated."""
+
 
 async def retry_if_preempted(operation: Callable[[], Awaitable[ResultT]]) -> ResultT:
     while True:
-        with suppress(PreemptedError):
+        try:
             return await operation()
+        except PreemptedError as error:
+            await error.wait_for_restart()
 
 
 class _SlotTransferredError(Exception):

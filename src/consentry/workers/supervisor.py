@@ -35,6 +35,10 @@ _LARGE_JOB_DISK_BYTES = 64 << 20
 _SMALL_JOB_DISK_BYTES = 1 << 20  # Less than this is no threat to the reserve
 _GROWTH_WINDOW_SECONDS = 5.0  # An activity that has written nothing for this long fills no disk
 _DELETION_SECONDS = 2.0  # For a stopped activity's files, before the margin stops another
+# Of one requester within the job timeout, so that an endless job is refused on a busy node too
+_DISK_RESTART_COUNT_MAX = 4
+_RESTART_CHECK_INTERVAL_SECONDS = 0.25
+_IDLE_WRITER_SECONDS = 60.0  # A stopped job does not wait for an activity that is idle this long
 # CPU time, since on a busy host even the smallest job can take seconds.
 _DEMOTION_CPU_SECONDS = 30.0
 _CONTENDED_DEMOTION_CPU_SECONDS = 3.0
@@ -75,6 +79,18 @@ class _Entry:
     checked_cpu_seconds: float = 0.0
 
 
+class _DiskContentionError(PreemptedError):
+    """The job keeps its inputs, deletes its other files, and restarts after the other writers."""
+
+    def __init__(self, has_writers: Callable[[], bool]) -> None:
+        super().__init__("other jobs and streams fill the node's disk")
+        self._has_writers = has_writers
+
+    async def wait_for_restart(self) -> None:
+        while self._has_writers():
+            await asyncio.sleep(_RESTART_CHECK_INTERVAL_SECONDS)
+
+
 def format_size(byte_count: int) -> str:
     return f"{byte_count / (1 << 20):,.0f} MiB"
 
@@ -87,6 +103,7 @@ class Supervisor:
         self._entries: dict[Activity, _Entry] = {}
         self._timer: asyncio.TimerHandle | None = None
         self._margin_suspended_until = -math.inf
+        self._disk_restarts: list[tuple[str, float]] = []  # The requester and the time of each
         self._memory = MemoryBudget(config.memory_bytes)
 
     @asynccontextmanager
@@ -94,7 +111,8 @@ class Supervisor:
         """Past a limit, kill the worker, cancel the body and raise `LimitError`.
 
         Raises `DiskWriteError` instead if the activity fills the disk up to the ledger's reserve.
-        If it must yield its memory, raises `PreemptedError` once it may restart.
+        If it must yield its memory, raises `PreemptedError` once it may restart. A job that must
+        yield its disk space raises that at once, for `retry_if_preempted`.
         """
         if (worker := activity.worker) is None:
             async with self._enforce_limits(activity):
@@ -165,9 +183,7 @@ class Supervisor:
                 error = LimitError(f"the limit of {_FUNCTION_THREAD_COUNT_MAX} threads")
             if error := error or self._check_duration(loop.time() - entry.started_at):
                 self._stop_activity(activity, error)
-        for activity in self._choose_disk_victims(loop.time()):
-            error = DiskWriteError("the node's disk has no free space for the job")
-            self._stop_activity(activity, error)
+        self._reclaim_disk_space(loop.time())
         victims = self._memory.reclaim_memory()
         for activity in [item for item in self._entries if item.worker in victims]:
             _logger.warning("restarting a worker for memory: requester=%r", activity.requester)
@@ -179,28 +195,53 @@ class Supervisor:
             self._memory.remove_worker(activity.worker)
         self._entries.pop(activity).interrupt(error)
 
-    def _choose_disk_victims(self, now: float) -> list[Activity]:
-        """Of the growing activities, return the largest at the margin, and all at the reserve."""
+    def _reclaim_disk_space(self, now: float) -> None:
+        """Of the growing activities, stop the largest at the margin, and all at the reserve."""
         sizes = {
             activity: entry.disk_bytes
             for activity, entry in self._entries.items()
             if now - entry.grown_at < _GROWTH_WINDOW_SECONDS
         }
         if not sizes:
-            return []
+            return
         spare_bytes = shutil.disk_usage(self._config.directory).free - DISK_RESERVE_BYTES
         if spare_bytes < 0:
-            return list(sizes)
-        if spare_bytes >= _LARGE_JOB_MARGIN_BYTES or now < self._margin_suspended_until:
-            return []
-        totals: Counter[str] = Counter()  # A stage has many tasks. A stream has no requester
-        for activity, disk_bytes in sizes.items():
-            totals[activity.requester] += disk_bytes if activity.requester else 0
-        large = [activity for activity in sizes if sizes[activity] > _LARGE_JOB_DISK_BYTES]
-        if not large:
-            return []
-        self._margin_suspended_until = now + _DELETION_SECONDS
-        return [max(large, key=lambda item: (totals[item.requester] or sizes[item], sizes[item]))]
+            victims = list(sizes)
+        elif spare_bytes >= _LARGE_JOB_MARGIN_BYTES or now < self._margin_suspended_until:
+            return
+        elif large := _sort_large_activities(sizes):
+            self._margin_suspended_until = now + _DELETION_SECONDS
+            victims = [] if self._yield_disk_space(large, now) else large[:1]
+        else:
+            return
+        for activity in victims:
+            error = DiskWriteError("the node's disk has no free space for the job")
+            self._stop_activity(activity, error)
+
+    def _yield_disk_space(self, large: list[Activity], now: float) -> bool:
+        """Restart the first job of `large` after the others, since any of them may be endless.
+
+        Return False if there is no such job or no other, or if its requester has no restart left.
+        """
+        victim = next((activity for activity in large if activity.job is not None), None)
+        if victim is None:
+            return False
+        start_time = now - self._config.job_timeout_seconds
+        self._disk_restarts = [item for item in self._disk_restarts if item[1] > start_time]
+        restart_count = sum(name == victim.requester for name, _ in self._disk_restarts)
+        writers = [activity for activity in large if activity.job is not victim.job]
+        if not writers or restart_count >= _DISK_RESTART_COUNT_MAX:
+            return False
+
+        def has_writers() -> bool:
+            idle_time = asyncio.get_running_loop().time() - _IDLE_WRITER_SECONDS
+            entries = filter(None, map(self._entries.get, writers))
+            return any(entry.grown_at > idle_time for entry in entries)
+
+        _logger.warning("restarting a worker for disk space: requester=%r", victim.requester)
+        self._disk_restarts.append((victim.requester, now))
+        self._stop_activity(victim, _DiskContentionError(has_writers))
+        return True
 
     def _check_sizes(self, activity: Activity, disk_bytes: int) -> LimitError | None:
         config, result_file = self._config, activity.result_file
@@ -216,6 +257,18 @@ class Supervisor:
         if elapsed_seconds > (seconds := self._config.job_timeout_seconds):
             return LimitError(f"the time limit of {seconds:g} s (limits.job_timeout_seconds)")
         return None
+
+
+def _sort_large_activities(sizes: dict[Activity, int]) -> list[Activity]:
+    """Return the large activities of the largest requester first, and of those the largest."""
+    totals: Counter[str] = Counter()  # A stage has many tasks. A stream has no requester
+    for activity, disk_bytes in sizes.items():
+        totals[activity.requester] += disk_bytes if activity.requester else 0
+    return sorted(
+        (activity for activity in sizes if sizes[activity] > _LARGE_JOB_DISK_BYTES),
+        key=lambda item: (totals[item.requester] or sizes[item], sizes[item]),
+        reverse=True,
+    )
 
 
 def _claim_check(entry: _Entry, worker: Worker | None, now: float) -> bool:

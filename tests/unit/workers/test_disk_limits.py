@@ -1,12 +1,15 @@
 """The activities that the supervisor stops when the disk fills."""
 
 import asyncio
+import math
 import shutil
+from collections import Counter
 from types import SimpleNamespace
 
 import pytest
 
 from consentry.model.errors import DiskWriteError
+from consentry.runtime.preemption import retry_if_preempted
 from consentry.wire.storage import DISK_RESERVE_BYTES
 from consentry.workers.supervisor import Activity, Supervisor
 from tests.support.simulator.loop import SimulatedLoop
@@ -64,3 +67,67 @@ def test_concurrent_exploding_jobs_are_stopped_at_the_reserve(run_jobs, job_coun
     stopped_names, peak_bytes = run_jobs(dict.fromkeys(range(job_count), (0, 25)))
     assert len(stopped_names) == job_count
     assert peak_bytes <= DISK_BYTES + job_count * 25 * MIB  # The growth between two checks
+
+
+@pytest.fixture
+def run_writers(tmp_path, monkeypatch):
+    """Return a function from each job's start time, growth and final MiB to the jobs' outcomes.
+
+    An outcome is whether the job has finished, and how often it has started.
+    """
+    used_bytes, start_counts = Counter(), Counter()
+
+    def get_disk_usage(path):
+        return SimpleNamespace(free=DISK_RESERVE_BYTES + DISK_BYTES - used_bytes.total())
+
+    async def run_job(supervisor, name, delay_seconds, growth_mib, final_mib):
+        async def write_files():
+            start_counts[name] += 1
+            job = None if name == "stream" else object()
+            activity = Activity(requester=name, job=job, get_staged_bytes=lambda: used_bytes[name])
+            try:
+                async with supervisor.supervise(activity):
+                    while used_bytes[name] < final_mib * MIB:
+                        await asyncio.sleep(0.1)
+                        used_bytes[name] += growth_mib * MIB
+            finally:
+                del used_bytes[name]
+
+        await asyncio.sleep(delay_seconds)
+        try:
+            await retry_if_preempted(write_files)
+        except DiskWriteError:
+            return False, start_counts[name]
+        return True, start_counts[name]
+
+    async def run_all(jobs):
+        limits = {"job_disk_bytes": 1 << 40, "job_timeout_seconds": 3600, "memory_bytes": 1 << 30}
+        supervisor = Supervisor(SimpleNamespace(directory=tmp_path, **limits))
+        runs = (run_job(supervisor, name, *arguments) for name, arguments in jobs.items())
+        return dict(zip(jobs, await asyncio.gather(*runs), strict=True))
+
+    monkeypatch.setattr(shutil, "disk_usage", get_disk_usage)
+    return lambda **jobs: SimulatedLoop().run(run_all(jobs))
+
+
+@pytest.mark.parametrize("name", ["job", "stream"])
+@pytest.mark.parametrize("delay_seconds", [0, 5, 9])
+def test_writer_that_fits_alone_outlasts_an_endless_job(run_writers, name, delay_seconds):
+    outcomes = run_writers(**{name: (0, 10, 1400)}, endless=(delay_seconds, 20, math.inf))
+    assert (outcomes[name][0], outcomes["endless"][0]) == (True, False)
+
+
+@pytest.mark.parametrize("job_count", [2, 4])
+def test_jobs_that_fit_only_alone_all_finish(run_writers, job_count):
+    outcomes = run_writers(**{f"job_{index}": (0, 5, 1400) for index in range(job_count)})
+    assert all(is_finished for is_finished, _ in outcomes.values())
+
+
+def test_endless_job_is_not_restarted_when_it_is_alone(run_writers):
+    assert run_writers(endless=(0, 20, math.inf)) == {"endless": (False, 1)}
+
+
+def test_endless_job_is_refused_although_other_jobs_always_write(run_writers):
+    others = {f"job_{index}": (5 * index, 2, 200) for index in range(40)}
+    outcomes = run_writers(endless=(0, 20, math.inf), **others)
+    assert outcomes == {"endless": (False, 5)} | dict.fromkeys(others, (True, 1))
