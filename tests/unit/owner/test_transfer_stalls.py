@@ -8,6 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from consentry.model.errors import OverloadedError
 from consentry.owner.scan import transfer
 from consentry.owner.scan.offloading import Offloader
 from consentry.owner.scan.tasks import ScanTask
@@ -79,6 +80,25 @@ def test_preempted_task_restarts_without_the_later_tasks(send_rows):
 
     assert send_rows(read_segments) == [0, 1, 2]
     assert started_indexes == [0, 1, 2, 0]
+
+
+def create_overloaded_scanner(rejected_indexes):
+    async def read_segments(task, _, consume, **options):
+        if task.input_index in rejected_indexes:
+            rejected_indexes.remove(task.input_index)
+            raise OverloadedError("the node is at capacity")
+        await consume(create_output(), False)
+
+    return read_segments
+
+
+def test_stream_that_has_sent_rows_waits_at_a_full_scanner_queue(send_rows):
+    assert send_rows(create_overloaded_scanner([1, 1, 2])) == [0, 1, 2]
+
+
+def test_new_stream_is_rejected_at_a_full_scanner_queue(send_rows):
+    with pytest.raises(OverloadedError):
+        send_rows(create_overloaded_scanner([0]))
 
 
 def test_bulk_stream_without_output_moves_to_the_other_scanners(send_rows, monkeypatch):

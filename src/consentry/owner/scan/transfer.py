@@ -11,7 +11,7 @@ from typing import Protocol
 
 from msgspec.structs import replace
 
-from consentry.model.errors import UnavailableError
+from consentry.model.errors import OverloadedError, UnavailableError
 from consentry.model.thresholds import get_thresholds
 from consentry.owner.scan.ranks import StreamRanks
 from consentry.owner.scan.scanners import ScannerFailedError, Scanners
@@ -34,6 +34,7 @@ _BATCH_SEGMENT_COUNT_MAX = 128
 # After this long without output from any bulk scanner, a bulk stream queues with the small ones.
 _STARVATION_SECONDS = 60.0
 _STALL_CHECK_SECONDS = 2.0
+_FULL_QUEUE_RETRY_SECONDS = 0.1
 
 
 # Its future completes once the connection can take more. The number is the batch's rank.
@@ -76,6 +77,7 @@ class Transfer:
         self._is_sequential = self._pending_cost < get_thresholds().parallel_scan_cost_min
         self._failure_count = 0
         self._has_hung = False
+        self._has_written = False
         self._is_starved = False
         self._progress_time = time.monotonic()
 
@@ -188,7 +190,7 @@ class Transfer:
             with data.file:
                 self._record_output(running, data)
                 await running.is_first.wait()
-                running.has_written = True
+                running.has_written = self._has_written = True
                 await self._writer.write_file(task.input_index, data)
 
         while True:
@@ -204,6 +206,12 @@ class Transfer:
             except PreemptedError:
                 if running.has_output:  # `_repeat_first_task` also discards the later tasks' work.
                     raise
+            except OverloadedError:
+                # Once rows have left, a failure would make the escrow request them again.
+                await running.is_first.wait()
+                if running.has_output or not self._has_written:
+                    raise
+                await asyncio.sleep(_FULL_QUEUE_RETRY_SECONDS)
 
     def _record_output(self, running: _RunningTask, data: SegmentFile) -> None:
         """Replace the task's estimate with its size. That demotes a stream that outgrows it."""
