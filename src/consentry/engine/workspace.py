@@ -26,6 +26,7 @@ from consentry.workers.interface import (
     StagedStream,
     TaskResult,
 )
+from consentry.workers.linux import duplicate_file
 from consentry.workers.messages import InputPart, SegmentFile
 from consentry.workers.supervisor import Activity, Supervisor
 
@@ -150,8 +151,13 @@ class AttemptWorkspace:
                 del self._part_counts[data.file]
                 files.append(data.file)
         if files:
-            # Closing frees the files' pages, which takes time.
-            asyncio.get_running_loop().run_in_executor(None, _close_files, files)
+            # The last close frees a file's pages, which takes time. A stream may still have the
+            # original, which another thread could close between that stream's check and its use.
+            duplicates = []
+            for file in files:
+                with file, contextlib.suppress(OSError):
+                    duplicates.append(duplicate_file(file))
+            asyncio.get_running_loop().run_in_executor(None, _close_files, duplicates)
 
     async def _stage_task(
         self, job: Job, inputs: list[InputPart], partition: Partition

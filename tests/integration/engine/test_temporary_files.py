@@ -1,6 +1,8 @@
 """A flipped bit in a temporary file fails the operation, which can be repeated."""
 
+import asyncio
 import os
+from unittest import mock
 
 import pytest
 
@@ -69,3 +71,19 @@ def test_corrupt_input_of_a_function_fails_the_job(run_scenario, monkeypatch):
         function = Function(name="read_rows", source=FUNCTION_SOURCE)
         with pytest.raises(UnavailableError, match="checksum"):
             await run_analysis(escrow, [owner], "SELECT id FROM alliance.t", function=function)
+
+
+def test_deleted_part_is_closed_on_the_event_loop(run_scenario):
+    """Another thread could close the file while a stream passes it to the sender."""
+
+    @run_scenario()
+    async def _(escrow, owner):
+        owner.write_part(ROWS_SQL)
+        async with open_workspace(escrow) as workspace:
+            job = await stage_job(escrow, [owner], workspace, SQL)
+            file = workspace._get_inputs(job)[0].data.file
+            with mock.patch.object(asyncio.get_running_loop(), "run_in_executor") as run_in_thread:
+                workspace.delete_parts(item.part for item in job.inputs)
+            assert file.closed
+            _, close_files, duplicates = run_in_thread.call_args.args
+            close_files(duplicates)
