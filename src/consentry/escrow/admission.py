@@ -163,10 +163,15 @@ class Reservation:
         memory_bytes = await self._acquire_memory(slot_count * slot_bytes, slot_count * slot_bytes)
         return memory_bytes, max(memory_bytes // slot_bytes, 1)
 
-    def release(self) -> None:
-        """Return every share. The reservation can be used again."""
+    def release_memory(self) -> None:
         self._admission.memory_grants.pop(self, None)
         self._admission.memory_holders.pop(self, None)
+        self._release(self._admission.memory)
+        self._release(self._admission.spare_memory)
+
+    def release(self) -> None:
+        """Return every share. The reservation can be used again."""
+        self.release_memory()
         for queue in [*self._weights, *self._admission.overflows]:
             self._release(queue)
         self.record_staged_bytes(0)

@@ -246,7 +246,7 @@ class Jobs:
         )
         self._admission.final_job_count += 1
         output = await execution.workspace.compute(job)
-        reservation.release()
+        reservation.release_memory()  # Its other shares bound the results that await their copies.
         try:
             self._check_retention(reuse)  # The job may have waited for a worker.
             run_id = execution.held.attempt.run_id

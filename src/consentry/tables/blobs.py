@@ -19,6 +19,7 @@ from consentry.model.errors import (
     DiskWriteError,
     InsufficientStorageError,
     NotFoundError,
+    OverloadedError,
     UnavailableError,
 )
 from consentry.model.identity import NodeId
@@ -341,27 +342,37 @@ class ReplicatedBlobStore:
         """Return once a majority has a synced copy. The other nodes finish in the background."""
         blob = request.blob
         nodes = self._environment.roster.get_member(self._environment.member).node_ids
+        is_decided = False
 
         async def store_copy(node: NodeId) -> None:
             if node == self._environment.node:
-                await self.replica.verify(blob)
-            else:
-                await call_until_unreachable(
-                    self._transport, node, request, _STORE_WATCH_DELAY_SECONDS
-                )
+                return await self.replica.verify(blob)
+            backoff = Backoff(self._environment.random)
+            while True:
+                try:
+                    return await call_until_unreachable(
+                        self._transport, node, request, _STORE_WATCH_DELAY_SECONDS
+                    )
+                except OverloadedError:  # The connection's backlog is full.
+                    await backoff.sleep()
+                    if is_decided:  # The node fetches a committed blob by itself.
+                        raise
 
         pending = {self._tasks.start(store_copy(node)) for node in nodes}
         majority = len(nodes) // 2 + 1
         errors: list[BaseException] = []
-        while len(nodes) - len(pending) - len(errors) < majority:
-            if len(nodes) - len(errors) < majority:
-                full_count = sum(isinstance(error, DiskWriteError) for error in errors)
-                is_full = len(nodes) - full_count < majority  # Otherwise a node may return.
-                raise (DiskWriteError if is_full else UnavailableError)(
-                    f"blob {blob.blob_id} did not reach a majority of nodes: {errors[0]}"
-                )
-            done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-            errors.extend(error for future in done if (error := future.exception()))
+        try:
+            while len(nodes) - len(pending) - len(errors) < majority:
+                if len(nodes) - len(errors) < majority:
+                    full_count = sum(isinstance(error, DiskWriteError) for error in errors)
+                    is_full = len(nodes) - full_count < majority  # Otherwise a node may return.
+                    raise (DiskWriteError if is_full else UnavailableError)(
+                        f"blob {blob.blob_id} did not reach a majority of nodes: {errors[0]}"
+                    )
+                done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                errors.extend(error for future in done if (error := future.exception()))
+        finally:
+            is_decided = True
 
     def _is_deleted(self, blob_id: str) -> bool:
         return self._ledger.get_local(_DELETION_PREFIX + blob_id) is not None

@@ -238,6 +238,7 @@ async def call_until_unreachable(
         return await wait_for_first([repeat_request(call), raise_when_silent()])
     finally:
         call.cancel()
+        del call  # Its error's traceback has this frame, and that cycle would keep `request`.
 
 
 async def call_member(

@@ -91,7 +91,8 @@ class TlsTransport:
             self._get_link(node).send_request(request, future, timeout_seconds)
         except ConsentryError as error:
             # Deferred, so that a caller's retry loop always yields to the event loop.
-            self._loop.call_soon(complete_future, future, error)
+            # The traceback would keep the payload in a reference cycle with `future`.
+            self._loop.call_soon(complete_future, future, error.with_traceback(None))
         return future
 
     def get_call_counts(self) -> Mapping[tuple[str, str], int]:

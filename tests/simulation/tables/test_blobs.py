@@ -6,8 +6,13 @@ from random import Random
 
 import pytest
 
-from consentry.model.errors import InvalidRequestError, NotFoundError, UnavailableError
-from consentry.tables import blob_files
+from consentry.model.errors import (
+    InvalidRequestError,
+    NotFoundError,
+    OverloadedError,
+    UnavailableError,
+)
+from consentry.tables import blob_files, blobs
 from consentry.tables.blobs import ORPHAN_AGE_SECONDS, SWEEP_INTERVAL_SECONDS
 from consentry.tables.replica import CHUNK_BYTES, VERIFICATION_LIFETIME_SECONDS
 
@@ -39,6 +44,32 @@ def test_commit_returns_at_majority_and_completes_to_all_nodes(simulate, data, n
         assert count_copies(machines, blob, data) == node_count
 
     simulate(run_scenario, node_count)
+
+
+@pytest.mark.parametrize(("overloaded_indexes", "expected_seconds"), [({1, 2}, 30), ({2}, 0)])
+def test_commit_waits_at_a_full_backlog_only_for_a_majority(
+    simulate, monkeypatch, overloaded_indexes, expected_seconds
+):
+    call_node, rejection_times = blobs.call_until_unreachable, []
+
+    async def run_scenario(machines):
+        get_time = asyncio.get_running_loop().time
+        started_at = get_time()
+
+        async def reject_call(transport, node, *arguments):
+            if node.index in overloaded_indexes and get_time() < started_at + 30:
+                rejection_times.append(get_time() - started_at)
+                raise OverloadedError(f"too many bytes are queued for {node}")
+            return await call_node(transport, node, *arguments)
+
+        monkeypatch.setattr(blobs, "call_until_unreachable", reject_call)
+        blob = await machines[0].commit_blob(SMALL)
+        assert expected_seconds <= get_time() - started_at < expected_seconds + 3
+        await asyncio.sleep(20)
+        assert max(rejection_times) < expected_seconds + 3
+        assert count_copies(machines, blob, SMALL) == 3
+
+    simulate(run_scenario, 3)
 
 
 @with_each_size
