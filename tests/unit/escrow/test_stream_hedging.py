@@ -58,6 +58,24 @@ def test_unanswered_pings_move_only_a_stream_without_heartbeats(is_receiving, ex
     assert run_simulation(pull) == expected_index
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an impairment states no cause")
+def test_stream_is_not_repeated_while_its_sender_is_impaired_by_a_full_link():
+    requested_indexes = []
+
+    async def pull_from_node(node, status):
+        requested_indexes.append(node.index)
+        status.is_receiving = True
+        for _ in range(300):
+            await asyncio.sleep(0.1)
+            status.staged_bytes += 50_000
+
+    resources = create_resources(is_silent=True)
+    resources.transport.is_silent = lambda node: False  # It answers that it is impaired.
+    pull = stream_hedging.pull_from_replicas(resources, NODES, pull_from_node, is_spooled=True)
+    run_simulation(pull)
+    assert requested_indexes == [0]
+
+
 @pytest.mark.parametrize(("is_path_delivering", "expected_seconds"), [(False, 3), (True, 13)])
 def test_large_stream_may_be_silent_for_longer_while_its_path_delivers(
     is_path_delivering, expected_seconds
