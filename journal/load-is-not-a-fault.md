@@ -97,5 +97,5 @@ So the last two rows have no measured gain, except that no silence caused an evi
 of 8 Mbit/s, and before senders were paced, both 0.6.0 and the first rows released the rows about twice.
 
 **Not solved.** On such links, streams still stall, and nodes report that they are impaired, probably because their ledger's batches are overdue. Streams are then repeated. The remaining evictions
-found their session ended or taken over, as after a driver's move. A pong does not say why a node is impaired. A result's chunks keep their timeout of 60 s, and a recipient's search still takes a silent requester for an unknown contract.
+found their session ended or taken over, as after a driver's move. A pong does not say why a node is impaired. [A later review](load-sites.md) has the verdict on each remaining site.
 An attempt still fails if all replicas of an owner reset its connections.

@@ -6,6 +6,6 @@
 - **Fix:** Only an activity that has written in the last 5 s is stopped. At the margin that is the largest, counting a requester's workers together, and the next
   follows after 2 s if the deletion has not sufficed. At the reserve itself, all that write are stopped.
 - **Rejected:** Stopping the largest, growing or not, ends a job that has all its inputs, and the exploding join then fills that space too.
-- **Remains:** Of two jobs that both write, the larger is stopped, although the smaller may be the endless one.
+- **Remained:** Of two jobs that both write, [the larger was refused](larger_writer_refused_for_endless_job.md), although the smaller may be the endless one.
 - **Cost:** One `statvfs` per check instead of one per activity.
 - **Test:** `tests/unit/workers/test_disk_limits.py`
