@@ -27,6 +27,7 @@ class ChunkRequests:
     async def admit_request(self, node: NodeId, recipient: str) -> AsyncIterator[None]:
         """The body requests a chunk. It times out only once `node` sends none to any fetch."""
         loop = asyncio.get_running_loop()
+        timer: asyncio.TimerHandle
 
         def check_progress(checked_time: float) -> None:
             nonlocal timer
