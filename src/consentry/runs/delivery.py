@@ -134,6 +134,8 @@ class Deliveries:
 
     async def fetch_schema(self, user: User, run_id: str) -> tuple[ResultReference, bytes]:
         """Return the run's result and its Arrow schema, by a delivery without rows."""
+        # This node may lack the outcome, and the submission's refusal would be final.
+        await self._coordinator.get_report(run_id, user.name, 0.0)
         fetch_id = self._resources.environment.create_id()
         fetch = await self.open_fetch(user, run_id, fetch_id, lambda: None, is_schema_only=True)
         try:

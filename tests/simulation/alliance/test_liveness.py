@@ -5,6 +5,7 @@ import contextlib
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
 from consentry.escrow.messages import ExecuteRun
 from consentry.escrow.store.objects import RESULT_GROUP
@@ -13,10 +14,12 @@ from consentry.ledger.interface import Record
 from consentry.ledger.messages import LedgerBatch
 from consentry.model.encoding import encode
 from consentry.model.errors import DiskWriteError, RefusalReason, UnavailableError
+from consentry.wire.attachments import AttachmentDraft
 from consentry.wire.consent import Scope
 from consentry.wire.contract import ReuseDraft
 from consentry.wire.records import ROSTER_PREFIX, RosterVersion, get_sequence_key
 from consentry.wire.runs import get_outcome_key
+from tests.support.simulator.alliance.clients import call_any_node
 from tests.support.simulator.alliance.engine import FakeWorkspace
 from tests.support.simulator.alliance.scenarios import start_workload
 from tests.support.simulator.alliance.users import ANALYST, Analyst
@@ -181,6 +184,29 @@ def test_finished_run_is_finished_at_a_node_that_lacks_its_outcome(seed):
             driver.crash()
             call = successor.services.gateway.get_status(ANALYST, run_id)
             assert (await successor.process.create_task(call)).state == "ready"
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_finished_run_is_attached_at_a_node_that_lacks_its_outcome(seed):
+    async def run_scenario():
+        async with start_workload(seed, [REQUESTER]) as workload:
+            driver, successor, _ = workload.world.list_machines(REQUESTER)
+            run_id = (await submit_at_node(workload, driver)).run_id
+            delay_outcome_copies(workload.world, driver, run_id)
+            await wait_until_finished(driver, run_id)
+            driver.crash()
+            draft = replace(
+                workload.create_draft(attachments={"earlier": AttachmentDraft(run_id=run_id)}),
+                sql="SELECT * FROM alliance.transactions, attached.earlier LIMIT 3",
+            )
+            status = await call_any_node(
+                workload.world,
+                REQUESTER,
+                lambda machine: machine.services.gateway.submit(ANALYST, draft, "second"),
+            )
+            assert (await wait_until_finished(successor, status.run_id)).state == "ready"
 
     run_simulation(run_scenario())
 
