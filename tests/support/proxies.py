@@ -20,7 +20,9 @@ _BLOCK_BYTES = 1 << 14
 
 
 @contextmanager
-def run_haproxy(alliance, bank, directory, terminates_tls, source_address=TRUSTED_ADDRESS):
+def run_haproxy(
+    alliance, bank, directory, terminates_tls, source_address=TRUSTED_ADDRESS, extra_lines=()
+):
     """Yield the port of an HAProxy that uses the nodes of `bank` in turn."""
     if (executable := shutil.which("haproxy", path="/usr/sbin:/usr/local/sbin")) is None:
         pytest.skip("HAProxy is not installed")
@@ -36,6 +38,7 @@ def run_haproxy(alliance, bank, directory, terminates_tls, source_address=TRUSTE
             "global\n  maxconn 200\n  nbthread 1\nlisten api",
             f"  {mode}\n  balance roundrobin\n  bind fd@{listener.fileno()} {bind_options}",
             *(f"  timeout {name} 70s" for name in ("connect", "client", "server")),
+            *extra_lines,
             f"  default-server source {source_address} {server_options}",
             *(f"  server node{node.index} {urlsplit(node.api_url).netloc}" for node in nodes),
         ]

@@ -22,8 +22,15 @@ from consentry.policy.retyped_flows import has_retyped_flows
 from consentry.protocol.containment import find_excess
 from consentry.wire.contract import Contract
 from consentry.wire.flows import create_flows
-from consentry.wire.records import SlotRecord, get_slot_key
-from consentry.wire.runs import SCHEDULE_GROUP, ChildRun, RunRecord, get_run_key, get_schedule_key
+from consentry.wire.records import EventRecord, SlotRecord, get_slot_key
+from consentry.wire.runs import (
+    SCHEDULE_GROUP,
+    ChildRun,
+    RunRecord,
+    get_run_key,
+    get_schedule_end_key,
+    get_schedule_key,
+)
 
 _SLOTS = range(1 << 24)  # `register_child` continues beyond these.
 
@@ -74,6 +81,7 @@ async def draft_requested_child(
         )
     values = {names[name.lower()]: value for name, value in values.items()}
     child = draft_child(resources, contracts, parent, values, None, user)
+    await _check_schedule_stop(resources, parent.contract_id, child.contract)
     plan, checks = await contracts.plans.plan_draft(child.contract.computation)
     await resources.engine.check_constants(checks.constants, child.contract.parameters)
     if retyped := retype_flows(parent.contract, child.contract, plan):
@@ -81,6 +89,21 @@ async def draft_requested_child(
         child = contracts.verify_contract(signed, resources.member)
     await contracts.plans.get_plan(child.contract_id, child.contract)
     return child
+
+
+async def _check_schedule_stop(resources: EngineResources, parent_id: str, child: Contract) -> None:
+    """Refuse `child` if its window has ended after the stop of its schedule."""
+    if (window_end := get_window_end(child)) is None:
+        return
+    record = await resources.find_record(get_schedule_end_key(parent_id))
+    if record is None or window_end <= record.time:
+        return
+    details = decode(record.value, EventRecord).details
+    if details["state"] == "stopped":
+        raise InvalidContractError(
+            f"the schedule was stopped before its latest window ended ({details['message']}), so "
+            "that window gets no run. Submit a new contract"
+        )
 
 
 def retype_flows(parent: Contract, child: Contract, plan: Plan) -> Contract | None:

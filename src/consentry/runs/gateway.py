@@ -198,8 +198,9 @@ class Gateway:
         )
         if run.user != user.name:
             user.require_role("officer")
+        advice = "Its contract's other runs continue." if run.child else "Submit it again."
         refusal = RefusedError(
-            RefusalReason.CANCELLED, member, f"{user.name} cancelled the run. Submit it again."
+            RefusalReason.CANCELLED, member, f"{user.name} cancelled the run. {advice}"
         )
         events = await self._read_events(run)
         events.append(RunEvent(resources.environment.get_time(), "refused", member))

@@ -49,6 +49,7 @@ from consentry.wire.runs import (
     RunRecord,
     get_outcome_key,
     get_run_key,
+    get_schedule_end_key,
     get_schedule_key,
 )
 from consentry.wire.views import ScheduleInfo, ScheduleState
@@ -89,10 +90,6 @@ class _Schedule:
         return f"{self.parent.contract.requester}.{digest[:24]}"
 
 
-def _get_end_key(contract_id: str) -> str:
-    return f"event/schedule_ended.{contract_id}"
-
-
 async def _assume_role(_user: str, _since: float) -> bool:
     return True
 
@@ -119,7 +116,7 @@ class Schedules:
     def start(self) -> None:
         ledger = self._resources.ledger
         ledger.add_listener(get_schedule_key(""), self._add_schedule)
-        ledger.add_listener(_get_end_key(""), self._observe_end)
+        ledger.add_listener(get_schedule_end_key(""), self._observe_end)
         ledger.add_listener(get_outcome_key(""), self._observe_outcome)
         for record in ledger.list_open_local(SCHEDULE_GROUP):
             self._add_schedule(record)
@@ -252,13 +249,16 @@ class Schedules:
     async def _describe(self, record: Record) -> ScheduleInfo:
         schedule = await self._load_schedule(record)
         contract_id, contract = schedule.parent.contract_id, schedule.parent.contract
-        keys = [_get_end_key(contract_id), CLOSED_PREFIX + record.key]
+        keys = [get_schedule_end_key(contract_id), CLOSED_PREFIX + record.key]
         stored = await self._resources.ledger.read(keys)
         end = decode(stored[keys[0]].value, EventRecord).details if len(stored) == 2 else {}
         count, terms = self._count_fired(schedule), get_windows(contract).schedule
         # The first window's run is fired at the submission, and waits for its end.
         is_early = self._resources.environment.get_time() < schedule.ends.start
         remaining = () if end else schedule.ends[0 if is_early else count :]
+        message = end.get("message", "")
+        if end.get("state") == "finished" and await self._has_unfinished_run(schedule, count):
+            message += "; a run has not ended yet"
         return ScheduleInfo(
             contract_id=contract_id,
             title=contract.title,
@@ -268,11 +268,16 @@ class Schedules:
             every_seconds=terms.every_seconds,
             window_seconds=terms.window_seconds,
             state=end.get("state", "active"),
-            message=end.get("message", ""),
+            message=message,
             run_count=count,
             latest_run_id=schedule.get_run_id(count - 1),
             next_window_end=remaining[0] if remaining else None,
         )
+
+    async def _has_unfinished_run(self, schedule: _Schedule, fired_count: int) -> bool:
+        indexes = range(max(fired_count - UNFINISHED_RUN_COUNT_MAX, 0), fired_count)
+        keys = [get_outcome_key(schedule.get_run_id(index)) for index in indexes]
+        return len(await self._resources.ledger.read(keys)) < len(keys)
 
     async def _load_schedule(self, record: Record) -> _Schedule:
         run = decode(record.value, RunRecord)
@@ -326,16 +331,16 @@ class Schedules:
         recent = range(max(index - UNFINISHED_RUN_COUNT_MAX, 0), index)
         keys = [get_outcome_key(schedule.get_run_id(item)) for item in recent]
         outcomes = list(map(ledger.get_local, keys))
-        end = _find_end(schedule, index, filter(None, outcomes), now)
+        end = _find_end(schedule, index, list(filter(None, outcomes)), now)
         revocations = {i.key: refusal for i in outcomes if i and (refusal := _find_revocation(i))}
         if revocations.keys() - schedule.checked_keys and (end is None or end[0] == "finished"):
             await self._end_if_revoked(schedule, revocations.values())
             schedule.checked_keys = frozenset(revocations)
-        elif end is not None or ledger.get_local(_get_end_key(schedule.parent.contract_id)):
+        elif end is not None or ledger.get_local(get_schedule_end_key(schedule.parent.contract_id)):
             if await self._wait_for_turn(schedule, index):
                 await self._end_schedule(schedule, *(end or ("stopped", "")))
-        elif now < schedule.ends[index]:
-            await self._wait_for_change(schedule, keys, schedule.ends[index] - now)
+        elif now < (window_end := schedule.ends[min(index, len(schedule.ends) - 1)]):
+            await self._wait_for_change(schedule, keys, window_end - now)
         elif len(keys) == UNFINISHED_RUN_COUNT_MAX and outcomes[0] is None:
             await self._wait_for_change(schedule, keys, _SLEEP_SECONDS_MAX)
         elif await self._wait_for_turn(schedule, index):
@@ -400,7 +405,7 @@ class Schedules:
         details = {"state": state, "message": message}
         event = EventRecord("schedule_ended", user.name if user else "", details)
         record = resources.create_record(
-            _get_end_key(contract_id), event, topic=AUDIT_TOPIC, subject=contract_id
+            get_schedule_end_key(contract_id), event, topic=AUDIT_TOPIC, subject=contract_id
         )
         await outcome.authorize_write(Write((record,)))
         (cause,) = await ledger.decide([record])
@@ -441,7 +446,7 @@ def _find_revocation(outcome: Record) -> ErrorInfo | None:
 
 
 def _find_end(
-    schedule: _Schedule, fired_count: int, outcomes: Iterable[Record], now: float
+    schedule: _Schedule, fired_count: int, outcomes: Collection[Record], now: float
 ) -> tuple[ScheduleState, str] | None:
     for record in outcomes:
         refusal = decode(record.value, _Refusal).refusal
@@ -456,6 +461,7 @@ def _find_end(
             return "refused", refusal.message
     if now >= schedule.parent.contract.expires_at:
         return "finished", "the contract has expired"
-    if fired_count == len(schedule.ends):
+    # The run of an only window is fired at the submission. Until its end, a stop still cancels it.
+    if fired_count == len(schedule.ends) and (outcomes or now >= schedule.ends[-1]):
         return "finished", "its last window has a run"
     return None

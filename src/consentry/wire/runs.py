@@ -18,6 +18,10 @@ def get_schedule_key(contract_id: str) -> str:
     return f"{SCHEDULE_GROUP}/{contract_id}"
 
 
+def get_schedule_end_key(contract_id: str) -> str:
+    return f"event/schedule_ended.{contract_id}"
+
+
 def get_run_key(run_id: str) -> str:
     return f"run/{run_id}"
 

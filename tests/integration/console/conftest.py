@@ -55,11 +55,11 @@ def create_page(browser):
 
 @pytest.fixture
 def open_console(create_page, alliance):
-    """Return a function that opens a tab at node 0 of `bank` and signs in."""
+    """Return a function that opens a tab at `url`, by default node 0 of `bank`, and signs in."""
 
-    def open_page(bank, role, fragment="", token=None):
+    def open_page(bank, role, fragment="", token=None, url=None):
         page = create_page()
-        page.goto(f"{alliance.get_node(bank, 0).api_url}/{fragment}")
+        page.goto(f"{url or alliance.get_node(bank, 0).api_url}/{fragment}")
         token = token or load_profile(alliance.get_profile_path(bank, role)).token
         page.get_by_label("API token").fill(token)
         page.get_by_role("button", name="Sign in").click()

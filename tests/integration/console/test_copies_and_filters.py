@@ -76,4 +76,4 @@ def test_destination_finds_the_deliveries_to_one_user(alliance, open_console):
     expect(page.locator("tbody")).to_contain_text("Delivery of the result → bank_01/analyst")
     page.get_by_label("Destination").fill("bank_01/officer")
     click(page, "Search")
-    expect(page.locator("main")).to_contain_text("No records")
+    expect(page.locator("main")).to_contain_text("No match for these filters")

@@ -33,6 +33,7 @@ class ContractStatus(Struct, frozen=True):
     decided_by: tuple[str, ...] = ()  # The authors of the first decision
     revoked_by: str | None = None
     proposal: DecisionRecord | None = None  # Without a decision: what officers would approve now
+    revocation_key: str | None = None  # Of the ledger record that has ended it
 
 
 _WITHDRAWN = ContractStatus(
@@ -143,4 +144,6 @@ def _add_revocation(status: ContractStatus, record: Record, contract_id: str) ->
     else:
         event, cause = decode(record.value, VoidEvent), "a forced recovery ended each approval"
     message = f"{cause}: {event.reason}" if event.reason else cause
-    return replace(status, state="revoked", message=message, revoked_by=event.user)
+    return replace(
+        status, state="revoked", message=message, revoked_by=event.user, revocation_key=record.key
+    )

@@ -129,6 +129,14 @@ class ContractListing:
         is_analyst_only = user.roles.isdisjoint(("officer", "auditor"))
         return replace(info, attached_origins=()) if is_analyst_only else info
 
+    async def find_revocation_key(self, contract_id: str) -> str | None:
+        """Return the ledger key of the revocation that has ended the contract, if there is one."""
+        try:
+            entry = await self._contracts.get_contract(contract_id)
+        except NotFoundError:
+            return None
+        return (await self._states.get_status(entry)).revocation_key
+
     async def describe_contract(self, contract_id: str) -> ContractInfo:
         entry = await self._contracts.get_contract(contract_id)
         record = await self._resources.find_record(get_contract_key(contract_id))
@@ -141,7 +149,8 @@ class ContractListing:
         status = await self._states.get_status(entry)
         decided_by = status.decided_by
         conditions = status.decision.conditions if status.decision else Conditions()
-        if (proposal := status.proposal) is not None:
+        # The first of two approvals has no effect once the contract has ended undecided.
+        if (proposal := status.proposal) is not None and status.state == "pending":
             endorsements = await list_endorsements(self._resources, contract_id, proposal.scopes)
             decided_by = await list_endorsers(self._resources, contract, endorsements, proposal)
             for endorsement in endorsements:

@@ -87,8 +87,12 @@ class AuditLog:
         cursor: tuple[float, str] | None = None,
         limit: int = 100,
         is_descending: bool = False,
+        revocation_key: str | None = None,
     ) -> list[AuditRecord]:
-        """Return up to `limit` matching records beyond `cursor`, with `since <= time < until`."""
+        """Return up to `limit` matching records beyond `cursor`, with `since <= time < until`.
+
+        The revocation at `revocation_key`, and its acknowledgment, also match `contract_id`.
+        """
         user.require_role("auditor", "officer")
         recipient = destination if "/" in (destination or "") else None
         destination = destination and destination.partition("/")[0]
@@ -101,8 +105,24 @@ class AuditLog:
                 and (table is None or table.lower() == item.table)
             )
 
-        matches: list[Record] = []
+        def is_in_range(record: Record) -> bool:
+            position = _get_position(record)
+            return (since or 0.0) <= record.time < (math.inf if until is None else until) and (
+                cursor is None or (position < cursor if is_descending else position > cursor)
+            )
+
+        keys = (revocation_key, CLOSED_PREFIX + revocation_key) if revocation_key else ()
+        matches = [
+            record
+            for record in (await self._read_records(keys)).values()
+            if record.topic == AUDIT_TOPIC
+            and record.subject != contract_id  # Otherwise the search finds it.
+            and is_in_range(record)
+            and is_match(create_audit_record(record, None))
+        ]
         for search in await self._plan_searches(contract_id, kind, table, destination):
+            matches.sort(key=_get_position, reverse=is_descending)
+            del matches[limit:]
             start, end = (
                 max(search.since, since or 0.0),
                 min(search.until, math.inf if until is None else until),
@@ -116,10 +136,9 @@ class AuditLog:
             matches += await self._find_matches(
                 bounded, contract_id, cursor, is_descending, is_match, limit
             )
-            matches.sort(key=lambda record: (record.time, record.key), reverse=is_descending)
-            del matches[limit:]
+        matches.sort(key=_get_position, reverse=is_descending)
         return await add_contracts(
-            self._signer, await self._describe_records(matches), self._read_records
+            self._signer, await self._describe_records(matches[:limit]), self._read_records
         )
 
     async def read_usage(
@@ -317,6 +336,10 @@ class AuditLog:
         if missing_keys := [key for key in local if key not in records]:
             records |= await self._ledger.read(missing_keys)
         return records
+
+
+def _get_position(record: Record) -> tuple[float, str]:
+    return record.time, record.key
 
 
 def _get_index_term(kind: str | None, table: str | None, destination: str | None) -> str | None:

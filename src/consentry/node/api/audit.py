@@ -40,12 +40,16 @@ async def list_audit_records(
     """List the audit records that match every given filter, ordered by time.
 
     `destination` is a member, or `<member>/<user>` for the deliveries to one user.
+    `contract_id` also matches the revocation of a table or other scope that ended that contract.
     """
     check_period(since, until)
     audit_log, destination = _create_audit_log(call), destination and destination.lower()
+    contract_id = contract_id and await resolve_contract_id(call, contract_id)
+    listing = call.context.services.listing
     records = await audit_log.list_records(
         call.user,
-        contract_id=contract_id and await resolve_contract_id(call, contract_id),
+        contract_id=contract_id,
+        revocation_key=contract_id and await listing.find_revocation_key(contract_id),
         kind=kind,
         table=table,
         destination=destination,

@@ -29,6 +29,7 @@ async def get_console(call: Call) -> web.Response:
     is_public=True,
     needs_ledger=False,
     is_rate_limited=False,
+    has_open_query=True,
     response_media_type="*/*",
 )
 async def get_console_asset(call: Call, directory: str, name: str) -> web.Response:

@@ -11,10 +11,27 @@ const { input, p } = tags;
 
 /** The terms stay text, because parsing them would change the numbers in them. */
 function addEntry(terms, entry) {
-  const match = terms.match(/^attachments:(?: *(\{)|.*\n( +))/m);
+  const match = terms.match(/^attachments:(?: *(\{)|.*(?=(?:\n *(?:#.*)?)*\n( +)[^ #\n])|.*)/m);
   if (!match) return `${terms.trimEnd()}\nattachments:\n  ${entry}`.trimStart();
   const end = match.index + match[0].length;
-  return `${terms.slice(0, end)}${entry}${match[1] ? ", " : `\n${match[2]}`}${terms.slice(end)}`;
+  const text = match[1] ? `${entry}, ` : `\n${match[2] ?? "  "}${entry}`;
+  return `${terms.slice(0, end)}${text}${terms.slice(end)}`;
+}
+
+/** Remove the attachment `name`, an identifier, from a block or flow mapping. SQL ignores its case. */
+function removeEntry(terms, name) {
+  const key = `["']?${name}["']? *:`;
+  const flowEntry = /(?:[^,{}]|\{[^{}]*\})+,? */gy;
+  const isReplaced = (entry) => new RegExp(`^\\s*${key}`, "i").test(entry);
+  return terms
+    .replace(/(?<=^attachments: *\{)(?:[^{}]|\{[^{}]*\})*/m, (entries) =>
+      entries.replace(flowEntry, (entry) => (isReplaced(entry) ? "" : entry)),
+    )
+    .replace(/(?<=^attachments: *(?:#.*)?$)(?:\n(?:[ #].*|$))*/m, (lines) => {
+      const indent = lines.match(/^ +(?=[^ #\n])/m)?.[0] ?? "";
+      const valueLines = `(?:(?:\\n *(?:#.*)?)*\\n${indent} +[^ #\\n].*)*`;
+      return lines.replace(new RegExp(`\\n${indent}${key}.*${valueLines}`, "gi"), "");
+    });
 }
 
 async function attachSource({ name, file, run_id }, signal) {
@@ -28,7 +45,7 @@ async function attachSource({ name, file, run_id }, signal) {
     warnings = frame.warnings ?? [];
   }
   const draft = loadDraft();
-  const terms = addEntry(draft.terms, `${name}: ${JSON.stringify(source)}`);
+  const terms = addEntry(removeEntry(draft.terms, name), `${name}: ${JSON.stringify(source)}`);
   storeDraft({ ...draft, terms, isSubmitted: false });
   reloadRoute();
   if (warnings.length > 0) {
@@ -44,7 +61,7 @@ export function openAttachmentDialog() {
       createField(
         "Name",
         input({ name: "name", required: true, pattern: "[A-Za-z_]\\w*", placeholder: "suspects" }),
-        "The SQL reads it as attached.suspects.",
+        "The SQL reads it as attached.suspects. It replaces an attachment of the same name.",
       ),
       createField(
         "CSV or Parquet file",

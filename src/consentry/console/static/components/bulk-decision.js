@@ -6,6 +6,7 @@ import { encodePath } from "../core/http.js";
 import { callApi } from "../core/session.js";
 import { loadValue, storeValue } from "../core/storage.js";
 import { createReportNotice, sendDecisions } from "./bulk-report.js";
+import { createTermBadges, listNotableTerms } from "./contract-columns.js";
 import { createField, openFormDialog, openMessageDialog } from "./forms.js";
 import { createBulletList, createSubtext } from "./widgets.js";
 
@@ -13,18 +14,34 @@ const { button, div, input, p, textarea } = tags;
 
 const STORAGE_NAME = "selection";
 
+function summarizeContract(info) {
+  const { contract_id, title, requester, purpose } = info;
+  return { contract_id, title, requester, purpose, terms: listNotableTerms(info) };
+}
+
 /** Return the table column of the checkboxes, the buttons that act on the selection, and their
  * outcome. `onChange` is called after decisions. Pass each loaded page to `updateSelection`. */
 export function createBulkDecision(onChange) {
   const selected = new Map(loadValue(STORAGE_NAME)); // By contract id, across the table's pages
   const actions = div({ class: "row" });
   const outcome = div(createReportNotice());
+  let shownIds = new Set();
 
-  function selectContract({ contract_id, title, requester, purpose }, isSelected) {
-    if (isSelected) selected.set(contract_id, { contract_id, title, requester, purpose });
-    else selected.delete(contract_id);
+  function storeSelection() {
     storeValue(STORAGE_NAME, [...selected]);
     showActions();
+  }
+
+  function selectContract(info, isSelected) {
+    if (isSelected) selected.set(info.contract_id, summarizeContract(info));
+    else selected.delete(info.contract_id);
+    storeSelection();
+    for (const checkbox of document.querySelectorAll("main td input:checked"))
+      checkbox.checked = selected.has(checkbox.value);
+  }
+
+  function clearSelection() {
+    for (const info of [...selected.values()]) selectContract(info, false);
   }
 
   function selectPage() {
@@ -34,12 +51,19 @@ export function createBulkDecision(onChange) {
 
   /** Deselect the contracts that have left the inbox. Those on its other pages stay selected. */
   async function updateSelection(pageItems) {
-    const shownIds = new Set(pageItems.map((info) => info.contract_id));
-    const otherIds = [...selected.keys()].filter((id) => !shownIds.has(id));
+    const pageIds = new Set(pageItems.map((info) => info.contract_id));
+    const otherIds = [...selected.keys()].filter((id) => !pageIds.has(id));
     const others = await Promise.all(
       otherIds.map((id) => callApi("GET", encodePath`contracts/${id}`)),
     );
     for (const info of others) if (info.state !== "pending") selectContract(info, false);
+    const previousCount = countHidden();
+    shownIds = pageIds;
+    if (countHidden() !== previousCount) showActions();
+  }
+
+  function countHidden() {
+    return [...selected.keys()].filter((id) => !shownIds.has(id)).length;
   }
 
   function openDialog(label, submitClass, note) {
@@ -47,6 +71,7 @@ export function createBulkDecision(onChange) {
     const items = infos.map((info) => [
       formatTitle(info.title),
       createSubtext(`${info.requester}, for ${info.purpose}`),
+      createTermBadges(info.terms ?? []), // Release 0.6.0 stored a selection without `terms`.
     ]);
     const progress = p({ class: "muted", role: "status" });
     function showProgress(info, index) {
@@ -76,7 +101,9 @@ export function createBulkDecision(onChange) {
     const reason = textarea({ name: "reason", rows: 2, maxlength: 2000 });
     setChildren(
       actions,
+      countHidden() > 0 && createSubtext(`${countHidden()} selected outside this page`),
       button({ onclick: selectPage }, "Select this page"),
+      createButton("Clear selection", null, clearSelection),
       createButton(`Approve ${selected.size}…`, "primary", () =>
         openDialog("Approve", "primary", p("Once every approver agrees, the data is released.")),
       ),
@@ -89,6 +116,7 @@ export function createBulkDecision(onChange) {
   const createCheckbox = (info) =>
     input({
       type: "checkbox",
+      value: info.contract_id,
       "aria-label": `Select ${formatTitle(info.title)}`,
       checked: selected.has(info.contract_id),
       onchange: (event) => selectContract(info, event.target.checked),

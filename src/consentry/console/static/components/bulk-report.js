@@ -3,7 +3,7 @@
 import { tags } from "../core/dom.js";
 import { formatCount } from "../core/format.js";
 import { encodePath } from "../core/http.js";
-import { callApi } from "../core/session.js";
+import { callApi, session } from "../core/session.js";
 import { loadValue, storeValue } from "../core/storage.js";
 import { createNotice } from "./notices.js";
 import { createBulletList, createContractLink, createSubtext } from "./widgets.js";
@@ -32,7 +32,7 @@ function describeState({ state, decided_by: deciders, revoked_by: revoker }) {
 /**
  * Send `action` for each of `infos`, until `signal` aborts or the node is unavailable. The report
  * is stored before and after each request, so it is also correct if the page unloads.
- * `onProgress(info, index)` follows each contract that no longer waits for this officer.
+ * `onProgress(info, index)` follows each contract that is decided, or whose decision is refused.
  */
 export async function sendDecisions({ infos, action, body, signal, onProgress }) {
   const items = infos.map(({ contract_id, title }) => ({ contract_id, title, status: "unsent" }));
@@ -49,7 +49,9 @@ export async function sendDecisions({ infos, action, body, signal, onProgress })
       if (current.state === "pending") {
         setStatus("unknown");
         const decided = await callApi("POST", `${path}/${action}`, { body });
-        if (DECIDED_STATUSES.includes(decided.state)) setStatus(decided.state);
+        // The node also confirms a decision that a colleague or a rule has made first.
+        if (!decided.decided_by.includes(session.name)) setStatus("failed", describeState(decided));
+        else if (DECIDED_STATUSES.includes(decided.state)) setStatus(decided.state);
         else setStatus("approved", describeState(decided));
       } else {
         setStatus("failed", describeState(current));
@@ -60,6 +62,7 @@ export async function sendDecisions({ infos, action, body, signal, onProgress })
       const isRefused = error.code && !error.isOutcomeUnknown && error.code !== "unreachable";
       setStatus(isRefused ? "failed" : item.status, error.message);
       if (error.isRetryable) return;
+      if (isRefused) onProgress(infos[index], index);
     }
   }
 }

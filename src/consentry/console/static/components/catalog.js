@@ -26,6 +26,7 @@ function mergeColumns(copies) {
   }));
 }
 
+/** Any plain name may be a keyword, such as `order`, or a function, such as `current_date`. */
 export function quoteIdentifier(name) {
-  return /^[a-z_]\w*$/i.test(name) ? name : `"${name.replaceAll('"', '""')}"`;
+  return `"${name.replaceAll('"', '""')}"`;
 }

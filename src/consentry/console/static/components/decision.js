@@ -3,6 +3,7 @@
 import { tags } from "../core/dom.js";
 import { formatNumber, formatTitle } from "../core/format.js";
 import { encodePath, encodeQuery } from "../core/http.js";
+import { createLiveView } from "../core/polling.js";
 import { reloadRoute } from "../core/router.js";
 import { callApi, getQualifiedName, hasRole, session } from "../core/session.js";
 import { createField, openFormDialog } from "./forms.js";
@@ -11,12 +12,8 @@ import { createBadge, createCard, createFields, createRevokeLink } from "./widge
 
 const { a, button, code, details, div, input, label, p, strong, summary, textarea } = tags;
 
+const FINAL_STATES = ["rejected", "expired", "hosted"];
 const DECIDER_LABELS = { pending: "Approved so far", rejected: "Rejected by" };
-
-async function sendDecision(info, action, body) {
-  await callApi("POST", encodePath`contracts/${info.contract_id}/${action}`, { body });
-  reloadRoute();
-}
 
 function parseConditions(values) {
   const parseCount = (text) => (text === "" ? undefined : Number(text));
@@ -52,7 +49,7 @@ function createWaiverControls(waiver) {
   ];
 }
 
-function openApprovalDialog(info) {
+function openApprovalDialog(info, sendDecision) {
   const createCountInput = (name) => input({ name, type: "number", min: 1 });
   const createExpressionInput = (name, placeholder) =>
     textarea({ name, placeholder, rows: 2, class: "monospace", spellcheck: "false" });
@@ -92,14 +89,14 @@ function openApprovalDialog(info) {
     ],
     submitLabel: "Approve",
     submit: (values) =>
-      sendDecision(info, "approve", {
+      sendDecision("approve", {
         conditions: parseConditions(values),
         waive_group_size: "waive_group_size" in values,
       }),
   });
 }
 
-function openRejectionDialog(info) {
+function openRejectionDialog(info, sendDecision) {
   openFormDialog({
     title: "Reject this contract?",
     content: createField(
@@ -109,7 +106,7 @@ function openRejectionDialog(info) {
     ),
     submitLabel: "Reject",
     submitClass: "destructive",
-    submit: (values) => sendDecision(info, "reject", values),
+    submit: (values) => sendDecision("reject", values),
   });
 }
 
@@ -121,24 +118,24 @@ function getApprovalObstacle(info, policy) {
   return null;
 }
 
-function createActions(info, policy) {
+function createActions(info, policy, sendDecision) {
   if (["approved", "suspended"].includes(info.state))
     return createRevokeLink("contract", info.contract_id, "Revoke…");
   if (info.state !== "pending") return null;
   const obstacle = getApprovalObstacle(info, policy);
+  const createButton = (label, className, openDialog) =>
+    button({ class: className, onclick: () => openDialog(info, sendDecision) }, label);
   return [
     obstacle && createNotice("info", obstacle),
     div(
       { class: "row fill" },
-      !obstacle &&
-        button({ class: "primary", onclick: () => openApprovalDialog(info) }, "Approve…"),
-      button({ class: "caution", onclick: () => openRejectionDialog(info) }, "Reject…"),
+      !obstacle && createButton("Approve…", "primary", openApprovalDialog),
+      createButton("Reject…", "caution", openRejectionDialog),
     ),
   ];
 }
 
-/** `policy` is the current policy document. Only the actions of an officer need it. */
-export function createDecisionCard(info, policy) {
+function renderDecision(info, policy, sendDecision) {
   const { max_result_rows: rowCountMax, min_group_size: groupSizeMin, pre, post } = info.conditions;
   const waiver = info.group_size_waiver;
   const isPending = info.state === "pending";
@@ -157,11 +154,31 @@ export function createDecisionCard(info, policy) {
       Postconditions: createExpressions(post),
     }),
     waiver && isPending && createWaiverNotice(waiver),
-    hasRole("officer") && createActions(info, policy),
+    hasRole("officer") && createActions(info, policy, sendDecision),
     hasRole("officer", "auditor") &&
       a(
         { href: `#/audit${encodeQuery({ contract_id: info.contract_id })}` },
         "Audit records of this contract",
       ),
   );
+}
+
+/** `policy` is the current policy document. Only the actions of an officer need it. */
+export async function createDecisionCard(firstInfo, policy, signal) {
+  const path = encodePath`contracts/${firstInfo.contract_id}`;
+  const loadedInfos = [firstInfo];
+  async function sendDecision(action, body) {
+    // After an error, the card behind the dialog shows any decision that preceded this one.
+    await callApi("POST", `${path}/${action}`, { body }).then(reloadRoute, (error) => {
+      view.refresh();
+      throw error;
+    });
+  }
+  const view = await createLiveView({
+    load: async () => loadedInfos.pop() ?? callApi("GET", path, { signal }),
+    render: (info) => renderDecision(info, policy, sendDecision),
+    getDelaySeconds: ({ state }) => (FINAL_STATES.includes(state) ? null : 10),
+    signal,
+  });
+  return view;
 }

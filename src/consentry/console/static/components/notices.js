@@ -22,6 +22,10 @@ export function createEmptyState(title, ...details) {
   return div({ class: "empty" }, strong(title), p(details));
 }
 
+export function createNoMatchState(...details) {
+  return createEmptyState("No match for these filters", ...details);
+}
+
 /** `tone` is "info", "success", "warning" or "danger". */
 export function createNotice(tone, title, ...details) {
   const role = tone === "danger" ? "alert" : "status";

@@ -2,7 +2,8 @@
 
 import { saveFile, setChildren, tags } from "../core/dom.js";
 import { formatBytes, formatCount } from "../core/format.js";
-import { getToken } from "../core/session.js";
+import { encodePath } from "../core/http.js";
+import { callApi, getToken } from "../core/session.js";
 import { ResultWorker } from "../results/worker-client.js";
 import { createActionButton } from "./forms.js";
 import { createEmptyState, createErrorNotice, createNotice, createSpinner } from "./notices.js";
@@ -75,8 +76,20 @@ async function createResultTable(worker, { columns, rowCount, isComplete }, onSo
   return [frame, pager];
 }
 
+/** A member that only receives the result has no copy of the contract. */
+async function describeEmptyResult(contractId, signal) {
+  const request = callApi("GET", encodePath`contracts/${contractId}`, { signal });
+  const { contract } = await request.catch(() => ({}));
+  const causes = [
+    (!contract || contract.deliver) && "delivered to other recipients",
+    (!contract || contract.computation.group_guard?.omits_small_groups) && "omitted as small groups",
+  ].filter(Boolean);
+  if (causes.length === 0) return "The computation returned an empty table.";
+  return `You receive no rows. Matching rows may have been ${causes.join(", or ")}.`;
+}
+
 /** `onRefusal(error)` is called once a delivery is refused. */
-export function createResultCard(runId, signal, onRefusal) {
+export function createResultCard({ run_id: runId, contract_id: contractId }, signal, onRefusal) {
   let sorting = null;
   const size = span({ class: "muted" });
   const content = div({ class: "stack" });
@@ -107,7 +120,7 @@ export function createResultCard(runId, signal, onRefusal) {
           ),
         preview.rowCount
           ? await createResultTable(worker, preview, (value) => (sorting = value))
-          : createEmptyState("No rows", "The query ran on the full input, and no row matched."),
+          : createEmptyState("No rows", await describeEmptyResult(contractId, signal)),
         p(
           { class: "subtext" },
           "Each view and download needs fresh permits from every approver, and is audited.",

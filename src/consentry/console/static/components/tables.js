@@ -57,7 +57,7 @@ async function fetchFullPage(path, query, cursor, signal) {
   return { items, next_cursor: cursor, unavailable_members: [...members] };
 }
 
-/** Show the paginated API list at `path`. `getDelaySeconds(items)` enables automatic reloads. */
+/** Show the API list at `path`. `getDelaySeconds(items, loadSeconds)` enables automatic reloads. */
 export async function createPagedTable({
   path,
   query,
@@ -69,6 +69,7 @@ export async function createPagedTable({
 }) {
   const cursors = [null]; // The cursor of each page up to the next one
   let pageIndex = 0;
+  let loadSeconds = 0;
   const pager = createPager((step) => {
     if (cursors[pageIndex + step] === undefined) return;
     pageIndex += step;
@@ -77,7 +78,9 @@ export async function createPagedTable({
 
   async function loadPage() {
     const index = pageIndex;
+    const startedAt = performance.now();
     const page = await fetchFullPage(path, query, cursors[index], signal);
+    loadSeconds = (performance.now() - startedAt) / 1000;
     if (page.items.length === 0 && page.next_cursor === null && index > 0) {
       pageIndex = index - 1; // The items of this page are gone, but the list may have others.
       return loadPage();
@@ -95,7 +98,7 @@ export async function createPagedTable({
   const view = await createLiveView({
     load: loadPage,
     render,
-    getDelaySeconds: (page) => getDelaySeconds(page.items),
+    getDelaySeconds: (page) => getDelaySeconds(page.items, loadSeconds),
     signal,
   });
   return [view, pager];

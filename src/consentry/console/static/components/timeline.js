@@ -2,7 +2,13 @@
 
 import { tags } from "../core/dom.js";
 import { formatDuration, formatLabel, formatTime, formatWait } from "../core/format.js";
-import { createBadge, createSubtext, getRunState } from "./widgets.js";
+import {
+  WINDOW_WAIT_REASONS,
+  createBadge,
+  createSubtext,
+  getRunState,
+  isWaitingOnlyFor,
+} from "./widgets.js";
 
 const { details, div, li, ol, strong, summary } = tags;
 
@@ -30,7 +36,8 @@ export function createTimeline(run) {
   const execution = findEvent("executing");
   const outcome = findEvent(run.state);
   const isRefused = run.state === "refused";
-  const isApproving = run.state === "pending_approval";
+  const isRunning = run.state === "running" || isWaitingOnlyFor(run, WINDOW_WAIT_REASONS);
+  const isApproving = run.state === "pending_approval" && !isRunning;
   const hasStarted = !isApproving && (!isRefused || execution !== undefined);
 
   const createWaitingBadges = () =>
@@ -38,7 +45,7 @@ export function createTimeline(run) {
       createBadge("pending", `Waiting for ${formatWait(member, run.wait_reasons[member])}`),
     );
   const lastApproval = findEvent("approved");
-  const executionState = { running: "active", ready: "done", refused: "failed" }[run.state];
+  const executionState = isRunning ? "active" : { ready: "done", refused: "failed" }[run.state];
 
   return ol(
     { class: "timeline", "aria-label": "Progress" },
@@ -62,7 +69,7 @@ export function createTimeline(run) {
         .map(({ owner, table, complete_through }) =>
           createSubtext(`${owner}.${table} is complete through ${complete_through}`),
         ),
-      run.state === "running" && div({ class: "row" }, createWaitingBadges()),
+      isRunning && div({ class: "row" }, createWaitingBadges()),
     ),
     createStep(
       { ready: "done", refused: "failed" }[run.state] ?? "upcoming",

@@ -6,6 +6,9 @@ import { encodePath, encodeQuery } from "../core/http.js";
 
 const { a, code, dd, div, dl, dt, h1, h2, header, li, p, section, span, time, ul } = tags;
 
+/** A run waits for these only after every approver has approved its standing contract. */
+export const WINDOW_WAIT_REASONS = ["window", "complete_through"];
+
 const TONES = {
   success: ["approved", "approve", "approval", "ready", "acknowledged"],
   warning: ["pending", "pending_approval", "review", "recorded", "recovering", "suspended"],
@@ -47,6 +50,26 @@ export function applyFetchRefusal(run) {
 /** A cancellation, a revocation and an expiry have the state "refused", but their own label. */
 export function getRunState({ state, reason }) {
   return ["cancelled", "revoked", "expired"].includes(reason) ? reason : state;
+}
+
+/** Return whether `run` waits only for `reasons`. The API calls such a run `pending_approval`. */
+export function isWaitingOnlyFor(run, reasons) {
+  const actualReasons = Object.values(run.wait_reasons);
+  return (
+    run.state === "pending_approval" &&
+    actualReasons.length > 0 &&
+    actualReasons.every((reason) => reasons.includes(reason))
+  );
+}
+
+export function isUnconfirmed(run) {
+  return run.state === "ready" && run.waiting_for.length > 0;
+}
+
+export function createRunBadge(run) {
+  if (isUnconfirmed(run)) return createBadge("pending", "Ready, unconfirmed");
+  if (isWaitingOnlyFor(run, [...WINDOW_WAIT_REASONS, "quota"])) return createBadge("waiting");
+  return createBadge(getRunState(run));
 }
 
 export function createPageHeader(title, description, ...actions) {

@@ -18,6 +18,7 @@ const WAIT_DESCRIPTIONS = {
   version: "runs another protocol version",
   queue: "queued behind other jobs",
 };
+const INTERVAL_UNITS = { d: 86400, h: 3600, min: 60, s: 1 };
 const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB"];
 
 export function formatTime(unixSeconds) {
@@ -35,6 +36,16 @@ export function formatDuration(seconds) {
   if (seconds < 1) return `${Math.max(0, Math.round(seconds * 1000))} ms`;
   if (seconds < 120) return `${seconds.toFixed(1)} s`;
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+}
+
+/** Unlike `formatDuration`, this does not round. `seconds` is a positive integer. */
+export function formatInterval(seconds) {
+  const parts = [];
+  for (const [unit, unitSeconds] of Object.entries(INTERVAL_UNITS)) {
+    if (seconds >= unitSeconds) parts.push(`${Math.floor(seconds / unitSeconds)} ${unit}`);
+    seconds %= unitSeconds;
+  }
+  return parts.join(" ");
 }
 
 export function formatNumber(number) {
@@ -74,6 +85,15 @@ export function formatWindow({ child_contract_id, parameters }) {
 
 export function formatWait(member, reason) {
   return reason ? `${member} (${WAIT_DESCRIPTIONS[reason] ?? reason})` : member;
+}
+
+/** Name the members in `waiting_for` of a ready run. */
+export function formatUnconfirmedMembers({ waiting_for, wait_reasons }) {
+  const describeMember = (member) =>
+    wait_reasons[member] === "approval"
+      ? `${member} (it has lowered its limit on result rows)`
+      : formatWait(member, wait_reasons[member]);
+  return formatNames(waiting_for.map(describeMember), 8);
 }
 
 /** Convert the dates of a form, both inclusive, to the API's `since` and `until`. */

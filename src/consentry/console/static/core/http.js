@@ -1,5 +1,8 @@
 // Requests to the node that served the page. The result worker imports this module too.
 
+import { runHedged } from "./hedging.js";
+
+const UPLOAD_BYTES_PER_SECOND = 1_000_000; // Until then, a copy would only share the upload's link.
 const PROBE_INTERVAL_SECONDS = 15;
 const READ_ONLY_POST_PATHS = ["explanations", "draft-forms", "policy/preview"];
 
@@ -32,14 +35,28 @@ export function encodeQuery(query) {
 }
 
 /** Return the successful `Response`, or throw `ApiError`. A `body` that is no text or file becomes JSON. */
-export async function sendRequest(token, method, path, { query = {}, body, signal } = {}) {
+export function sendRequest(token, method, path, { signal, ...options } = {}) {
+  const requestId = createRandomId(); // All requests with this id have one outcome.
+  const sendCopy = (copySignal) =>
+    sendSingleRequest(token, method, path, {
+      ...options,
+      requestId,
+      signal: AbortSignal.any([signal, copySignal].filter(Boolean)),
+    });
+  return runHedged(sendCopy, token, (options.body?.size ?? 0) / UPLOAD_BYTES_PER_SECOND);
+}
+
+/** Like `sendRequest`, without hedging. */
+export async function sendSingleRequest(token, method, path, options) {
+  const { query = {}, body, signal, requestId } = options;
   // A browser sends a request again by itself if its connection closes without a response.
-  const headers = method === "GET" ? {} : { "Consentry-Request-Id": createRandomId() };
+  const headers = method === "GET" ? {} : { "Consentry-Request-Id": requestId };
   if (token) headers.Authorization = `Bearer ${token}`;
   const request = new Request(`/v1/${path}${encodeQuery(query)}`, {
     method,
     signal,
     headers,
+    cache: "no-store", // Otherwise a copy waits for the cache entry of the first request.
     body: typeof body === "object" && !(body instanceof Blob) ? JSON.stringify(body) : body,
   });
   try {

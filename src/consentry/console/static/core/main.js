@@ -4,7 +4,7 @@ import { receiveDraft } from "../components/draft.js";
 import { createActionButton } from "../components/forms.js";
 import { createBrand, createSignInForm } from "../components/sign-in.js";
 import { setChildren, tags } from "./dom.js";
-import { renderRoute } from "./router.js";
+import { preloadPages, renderRoute } from "./router.js";
 import { ROUTES } from "./routes.js";
 import {
   getToken,
@@ -67,7 +67,7 @@ function showConsole() {
     div({ class: "shell" }, aside(createBrand(session.member), navigation, account), content),
   );
   addEventListener("hashchange", () => renderRoute(content, navigation));
-  renderRoute(content, navigation);
+  renderRoute(content, navigation).then(preloadPages);
 }
 
 async function startConsole() {

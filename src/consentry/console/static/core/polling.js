@@ -3,6 +3,8 @@
 import { createErrorNotice } from "../components/notices.js";
 import { setChildren, tags } from "./dom.js";
 
+const WARNING_DELAY_SECONDS = 5;
+
 function waitForVisibility() {
   return new Promise((resolve) => {
     if (document.hidden) document.addEventListener("visibilitychange", resolve, { once: true });
@@ -33,20 +35,32 @@ export async function createLiveView({ load, render, getDelaySeconds, signal }) 
     if (json !== renderedJson) setChildren(content, render(value));
     renderedJson = json;
     setChildren(problem);
+    content.classList.remove("stale");
     scheduleRefresh(getDelaySeconds(value));
+  }
+
+  function showProblem(error) {
+    setChildren(problem, createErrorNotice(error, "This view is out of date"));
+    content.classList.add("stale");
   }
 
   async function refresh() {
     clearTimeout(timer);
     if (signal.aborted) return;
     const ownNumber = ++requestNumber;
+    const message = `${location.host} has not answered within ${WARNING_DELAY_SECONDS} s.`;
+    const warningTimer = setTimeout(() => {
+      if (ownNumber === requestNumber) showProblem({ code: "unreachable", message });
+    }, 1000 * WARNING_DELAY_SECONDS);
     try {
       const value = await load();
       if (ownNumber === requestNumber) showValue(value);
     } catch (error) {
       if (ownNumber !== requestNumber) return;
-      setChildren(problem, createErrorNotice(error, "This view is out of date"));
+      showProblem(error);
       scheduleRefresh(3);
+    } finally {
+      clearTimeout(warningTimer);
     }
   }
 

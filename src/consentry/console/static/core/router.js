@@ -29,6 +29,13 @@ function parseRoute() {
   return { route, id, query: Object.fromEntries(new URLSearchParams(query)) };
 }
 
+/** A request for a module cannot be hedged, so a later navigation should need none. */
+export function preloadPages() {
+  const routes = ROUTES.filter((route) => !route.roles || hasRole(...route.roles));
+  for (const name of routes.flatMap((route) => [route.path, route.itemModule ?? []]).flat())
+    import(`../pages/${name}.js`).catch(console.warn);
+}
+
 async function createContent({ route, id, query }, signal) {
   const moduleName = id ? route?.itemModule : route?.path;
   if (!moduleName) return createEmptyState("No such page", "Choose a page from the navigation.");

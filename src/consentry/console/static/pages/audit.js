@@ -1,5 +1,5 @@
 import { createActionButton, createField, createForm, createSelect } from "../components/forms.js";
-import { createEmptyState, createErrorNotice } from "../components/notices.js";
+import { createEmptyState, createErrorNotice, createNoMatchState } from "../components/notices.js";
 import { createPagedTable } from "../components/tables.js";
 import {
   createBadge,
@@ -14,7 +14,7 @@ import { encodeQuery, sendRequest, throwTransferError } from "../core/http.js";
 import { openRoute } from "../core/router.js";
 import { getToken, hasRole, session } from "../core/session.js";
 
-const { a, button, code, details, div, input, span, summary } = tags;
+const { a, button, code, details, div, h2, input, p, span, summary } = tags;
 
 const KINDS = [
   "release",
@@ -157,6 +157,37 @@ async function downloadExport(form) {
   saveFile(await response.blob().catch(throwTransferError), `${session.member}-audit.ndjson`);
 }
 
+function createRecordTable(filters, signal) {
+  return createPagedTable({
+    path: "audit",
+    query: { ...filters, order: "desc" },
+    columns: COLUMNS,
+    emptyState: Object.values(filters).some(Boolean)
+      ? createNoMatchState("Check their spelling: a misspelled user or contract id matches nothing.")
+      : createEmptyState("No records", "The audit log is empty."),
+    signal,
+  });
+}
+
+/** Only the member that sends a result records its delivery. An approver records a permit. */
+async function createDeliveryTables(filters, signal) {
+  const { member } = session;
+  const note = `Another member's delivery of a result of ${member}'s data has only a permit here.`;
+  const canSearchPermits = filters.destination && !filters.table;
+  const [deliveries, permits] = await Promise.all([
+    createRecordTable(filters, signal),
+    canSearchPermits && createRecordTable({ ...filters, kind: "permit" }, signal),
+  ]);
+  const hint = " Enter a destination and no table to list those permits.";
+  return [
+    h2(`Permits of ${member} for deliveries`),
+    p({ class: "muted" }, note, !canSearchPermits && hint),
+    permits,
+    h2(`Deliveries that ${member} sent`),
+    deliveries,
+  ];
+}
+
 export async function renderPage({ query, signal }) {
   const form = createFilterForm(query);
   const filters = {
@@ -166,6 +197,7 @@ export async function renderPage({ query, signal }) {
     contract_id: query.contract_id?.trim(),
     ...parsePeriod(query),
   };
+  const createTables = query.kind === "delivery" ? createDeliveryTables : createRecordTable;
   return [
     createPageHeader(
       "Audit log",
@@ -174,12 +206,6 @@ export async function renderPage({ query, signal }) {
         createActionButton("Download signed export", () => downloadExport(form)),
     ),
     div({ class: "card" }, form),
-    await createPagedTable({
-      path: "audit",
-      query: { ...filters, order: "desc" },
-      columns: COLUMNS,
-      emptyState: createEmptyState("No records", "No record matches these filters."),
-      signal,
-    }).catch((error) => createErrorNotice(error, "The search failed")),
+    await createTables(filters, signal).catch((error) => createErrorNotice(error, "The search failed")),
   ];
 }

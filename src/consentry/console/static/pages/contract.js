@@ -107,7 +107,7 @@ export async function renderPage({ id, signal }) {
       ),
       div(
         { class: "stack sticky" },
-        createDecisionCard(info, policyInfo?.policy),
+        await createDecisionCard(info, policyInfo?.policy, signal),
         createDetailsCard(info),
       ),
     ),

@@ -13,6 +13,7 @@ const { button, div, input } = tags;
 function describeAuthors({ state, decided_by, revoked_by }) {
   const authors = decided_by.join(", ");
   if (revoked_by) return `By ${revoked_by}${authors && `; approved by ${authors}`}`;
+  if (state === "pending") return authors && `Approved so far by ${authors}`;
   return authors && `${["approved", "rejected"].includes(state) ? "By" : "Approved by"} ${authors}`;
 }
 

@@ -77,7 +77,7 @@ export async function renderPage({ signal }) {
   const view = await createLiveView({
     load: loadHealth,
     render: renderHealth,
-    getDelaySeconds: () => 5,
+    getDelaySeconds: () => 2,
     signal,
   });
   const probePeers = () =>

@@ -1,7 +1,7 @@
 import { createBulkDecision } from "../components/bulk-decision.js";
 import { CONTRACT_COLUMNS } from "../components/contract-columns.js";
 import { createField, createForm, createSelect } from "../components/forms.js";
-import { createEmptyState } from "../components/notices.js";
+import { createEmptyState, createErrorNotice, createNoMatchState } from "../components/notices.js";
 import { createLocalPagedTable, createPagedTable } from "../components/tables.js";
 import { createPageHeader, createTime } from "../components/widgets.js";
 import { tags } from "../core/dom.js";
@@ -39,6 +39,24 @@ function createFilterForm(filters, groupField) {
   );
 }
 
+function createEmptyInbox(filters) {
+  if (Object.values(filters).some(Boolean))
+    return createNoMatchState(
+      "Other contracts may be waiting. ",
+      a({ href: "#/inbox" }, "Show the whole inbox"),
+    );
+  return createEmptyState(
+    "Nothing to review",
+    "A proposal appears here when no rule of the policy decides it.",
+  );
+}
+
+/** Return the error of an invalid filter as a notice, so that the page keeps its form. */
+function createFilterError(error) {
+  if (error.code !== "invalid_request") throw error;
+  return [createErrorNotice(error, "The filters are not valid")];
+}
+
 async function createGroupTable(filters, field, signal) {
   const query = { ...filters, group_by: field, limit: 1000 };
   const createLink = ({ values: { [field]: value } }) =>
@@ -52,18 +70,23 @@ async function createGroupTable(filters, field, signal) {
     ["Oldest", (group) => formatTitle(group.title), "wide"],
     ["Received", (group) => createTime(group.received_at)],
   ];
-  return createLocalPagedTable(columns, await callApi("GET", "pending-groups", { query, signal }));
+  const groups = await callApi("GET", "pending-groups", { query, signal });
+  return groups.length ? createLocalPagedTable(columns, groups) : createEmptyInbox(filters);
 }
 
 export async function renderPage({ query: { requester, purpose, template_hash, group_by }, signal }) {
-  const filters = { requester, purpose, template_hash };
+  const filters = {
+    requester: requester?.trim(),
+    purpose: purpose?.trim(),
+    template_hash: template_hash?.trim(),
+  };
   const form = createFilterForm(filters, group_by);
   const subject = `Contracts that wait for an officer of ${session.member}`;
   if (group_by) {
     const header = createPageHeader("Inbox", `${subject}, the largest group first.`);
-    return [header, form, await createGroupTable(filters, group_by, signal)];
+    return [header, form, await createGroupTable(filters, group_by, signal).catch(createFilterError)];
   }
-  const bulk = hasRole("officer") ? createBulkDecision(() => view.refresh()) : null;
+  const bulk = hasRole("officer") ? createBulkDecision(() => view.refresh?.()) : null;
   const [view, pager] = await createPagedTable({
     path: "pending",
     query: filters,
@@ -73,14 +96,11 @@ export async function renderPage({ query: { requester, purpose, template_hash, g
       ["Approved so far", (info) => info.decided_by.join(", ")],
       ["Expires", (info) => createTime(info.contract.expires_at)],
     ],
-    emptyState: createEmptyState(
-      "Nothing to review",
-      "A proposal appears here when no rule of the policy decides it.",
-    ),
+    emptyState: createEmptyInbox(filters),
     getDelaySeconds: (items) => (items.length ? 10 : 2),
     onLoad: bulk?.updateSelection,
     signal,
-  });
+  }).catch(createFilterError);
   return [
     createPageHeader("Inbox", `${subject}, oldest first.`, bulk?.actions),
     form,

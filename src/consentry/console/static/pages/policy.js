@@ -1,6 +1,11 @@
 import { createCodeBlock } from "../components/code.js";
 import { createEditor } from "../components/editor.js";
-import { createActionButton, createForm, openFormDialog } from "../components/forms.js";
+import {
+  createActionButton,
+  createForm,
+  openFormDialog,
+  openMessageDialog,
+} from "../components/forms.js";
 import { createNotice } from "../components/notices.js";
 import { createPolicyDiff, openApplicationDialog } from "../components/policy-preview.js";
 import { createTable } from "../components/tables.js";
@@ -111,8 +116,31 @@ function createPolicyForm(info) {
   );
 }
 
+function hasSamePolicy(first, second) {
+  return JSON.stringify(first.policy) === JSON.stringify(second.policy);
+}
+
+function createLateRejectionNotice(proposal, current) {
+  const version = `version ${current.version}, which ${current.user} applied`;
+  return hasSamePolicy(proposal, current)
+    ? createNotice("danger", "The proposal is in force.", `It is ${version}. Edit it to undo it.`)
+    : createNotice("warning", "The proposal no longer waits.", `The policy in force is ${version}.`);
+}
+
 /** An approval competes for the same version number, so only one of the two takes effect. */
-function openRejectionDialog(label, { version, text }) {
+function openRejectionDialog(label, proposal, { version, text }) {
+  async function rejectProposal() {
+    try {
+      await callApi("PUT", "policy", { query: { expected_version: version }, body: text });
+      reloadRoute();
+    } catch (error) {
+      if (error.isRetryable) throw error;
+      const current = await callApi("GET", "policy");
+      if (current.version === version) throw error;
+      reloadRoute();
+      openMessageDialog("The policy has changed", createLateRejectionNotice(proposal, current));
+    }
+  }
   openFormDialog({
     title: `${label} this proposal?`,
     content: p(
@@ -120,18 +148,17 @@ function openRejectionDialog(label, { version, text }) {
     ),
     submitLabel: label,
     submitClass: "destructive",
-    submit: () =>
-      callApi("PUT", "policy", { query: { expected_version: version }, body: text }).then(
-        reloadRoute,
-      ),
+    submit: rejectProposal,
   });
 }
 
-function createProposalCard({ proposal_id, base_version, user, loosenings, text }, info) {
+function createProposalCard(proposal, info) {
+  const { proposal_id, base_version, user, loosenings, text } = proposal;
   const approveProposal = () =>
     openApplicationDialog(text, { ...info, version: base_version }, reloadRoute);
   const isOwn = user === session.name;
   const label = isOwn ? "Withdraw" : "Reject";
+  const confirmRejection = () => openRejectionDialog(label, proposal, info);
   return createCard(
     `Proposal ${proposal_id} waits for a second officer`,
     p(`${user} proposes a looser policy. It is not applied yet:`),
@@ -140,7 +167,7 @@ function createProposalCard({ proposal_id, base_version, user, loosenings, text 
     hasRole("officer") &&
       div(
         { class: "row end" },
-        button({ class: "caution", onclick: () => openRejectionDialog(label, info) }, `${label}…`),
+        button({ class: "caution", onclick: confirmRejection }, `${label}…`),
         !isOwn && createActionButton("Approve and apply…", approveProposal),
       ),
   );
@@ -151,7 +178,7 @@ async function createLapseNotices(info, signal) {
   if (info.version === 0) return [];
   const query = { base_version: info.version - 1 };
   return (await callApi("GET", "policy/proposals", { query, signal }))
-    .filter(({ policy }) => JSON.stringify(policy) !== JSON.stringify(info.policy))
+    .filter((proposal) => !hasSamePolicy(proposal, info))
     .map(({ user, text }) =>
       createNotice(
         "warning",

@@ -1,36 +1,49 @@
 import { createCodeBlock } from "../components/code.js";
 import { hasUnsentDraft, importDraft, loadDraft } from "../components/draft.js";
 import { createActionButton, openFormDialog } from "../components/forms.js";
-import { createErrorNotice } from "../components/notices.js";
+import { createErrorNotice, createNotice } from "../components/notices.js";
 import { createResultCard } from "../components/result.js";
 import { createTimeline } from "../components/timeline.js";
 import {
   applyFetchRefusal,
-  createBadge,
   createPageHeader,
+  createRunBadge,
   getRunState,
+  isUnconfirmed,
 } from "../components/widgets.js";
 import { setChildren, tags } from "../core/dom.js";
-import { formatTitle, formatWindow } from "../core/format.js";
+import { formatTitle, formatUnconfirmedMembers, formatWindow } from "../core/format.js";
 import { encodePath, sendRequest, watchNode } from "../core/http.js";
 import { createLiveView } from "../core/polling.js";
 import { openRoute, reloadRoute } from "../core/router.js";
 import { callApi, getQualifiedName, getToken, hasRole, session } from "../core/session.js";
 
-const { a, button, div, p } = tags;
+const { a, button, div, p, span } = tags;
 
 const REFUSAL_POLL_SECONDS = 15;
 
 const isFinished = (run) => run.state === "ready" || run.state === "refused";
 
-function openCancellationDialog(runId) {
+function describeCancellation(run) {
+  if (formatWindow(run))
+    return p(
+      "Only this run ends, without a result. Its schedule continues until it ends or is stopped. ",
+      a({ href: "#/schedules" }, "Stop the schedule under Schedules"),
+      ".",
+    );
+  return run.child_contract_id
+    ? p("Only this run ends, without a result. Its standing contract can start further runs.")
+    : p("It ends without a result. The contract can be submitted again.");
+}
+
+function openCancellationDialog(shownRun) {
   openFormDialog({
     title: "Cancel this run?",
-    content: p("It ends without a result. The contract can be submitted again."),
+    content: describeCancellation(shownRun),
     submitLabel: "Cancel the run",
     submitClass: "destructive",
     submit: async () => {
-      const run = await callApi("POST", encodePath`runs/${runId}/cancel`);
+      const run = await callApi("POST", encodePath`runs/${shownRun.run_id}/cancel`);
       if (run.reason !== "cancelled")
         throw new Error(`The run was not cancelled: it had already ended as ${getRunState(run)}.`);
       reloadRoute();
@@ -60,25 +73,36 @@ async function confirmCopy(contractId) {
   });
 }
 
-function renderRun(run, signal) {
+function createUnconfirmedNotice(run) {
+  return createNotice(
+    "warning",
+    "It is unknown whether this result can still be fetched.",
+    p(`Not confirmed by ${formatUnconfirmedMembers(run)}.`),
+  );
+}
+
+/** The caller updates `badge` and `notice`, since they change while a result stays on the screen. */
+function renderRun(run, { badge, notice }, signal) {
   const windowText = formatWindow(run);
   const copiedId = run.child_contract_id ?? run.contract_id;
   const canCancel =
     !isFinished(run) && (run.requester === getQualifiedName() || hasRole("officer"));
   // Replaces the rows on the screen too.
   function showRefusal({ reason, member, message }) {
-    if (reason === "not_recipient") resultCard.replaceWith(createErrorNotice({ reason, message }));
-    else setChildren(element, renderRun({ ...run, state: "refused", reason, member, message }));
+    if (reason === "not_recipient")
+      return resultCard.replaceWith(createErrorNotice({ reason, message }));
+    const refusedRun = { ...run, state: "refused", reason, member, message };
+    setChildren(element, renderRun(refusedRun, { badge: createRunBadge(refusedRun) }, signal));
   }
   const resultCard =
     run.state === "ready" &&
     hasRole("analyst") &&
-    createResultCard(run.run_id, signal, showRefusal);
+    createResultCard(run, signal, showRefusal);
   const element = div(
     { class: "stack" },
     createPageHeader(
       formatTitle(run.title),
-      [createBadge(getRunState(run)), ` Run ${run.run_id} by ${run.requester}`, windowText && `. ${windowText}`],
+      [badge, ` Run ${run.run_id} by ${run.requester}`, windowText && `. ${windowText}`],
       // A member that only receives the result has no copy of the contract.
       run.requester.startsWith(`${session.member}/`) && [
         a({ class: "button", href: encodePath`#/contracts/${run.contract_id}` }, "View contract"),
@@ -86,12 +110,13 @@ function renderRun(run, signal) {
       ],
       canCancel &&
         button(
-          { class: "caution", onclick: () => openCancellationDialog(run.run_id) },
+          { class: "caution", onclick: () => openCancellationDialog(run) },
           "Cancel run…",
         ),
     ),
     div({ class: "card" }, createTimeline(run)),
     run.state === "refused" && createErrorNotice(run),
+    notice,
     resultCard,
   );
   return element;
@@ -100,6 +125,7 @@ function renderRun(run, signal) {
 export function renderPage({ id, signal }) {
   let waitSeconds = null; // Without a wait, the status reflects a later revocation or expiry
   let shownRun;
+  const [badge, notice] = [span(), div()];
   async function loadRun() {
     const run = await callApi("GET", encodePath`runs/${id}`, {
       query: { wait_seconds: waitSeconds },
@@ -107,6 +133,10 @@ export function renderPage({ id, signal }) {
     });
     // The node answers at once when the run finishes; other progress is polled.
     waitSeconds = isFinished(run) ? null : 1;
+    const currentRun = applyFetchRefusal(run);
+    setChildren(badge, createRunBadge(currentRun));
+    setChildren(notice, isUnconfirmed(currentRun) && createUnconfirmedNotice(run));
+    notice.hidden = !notice.hasChildNodes();
     // Rendering a ready run again would fetch its result again.
     if (shownRun?.state !== "ready" || run.fetch_refusal) shownRun = run;
     return shownRun;
@@ -118,7 +148,7 @@ export function renderPage({ id, signal }) {
   }
   return createLiveView({
     load: loadRun,
-    render: (run) => renderRun(applyFetchRefusal(run), signal),
+    render: (run) => renderRun(applyFetchRefusal(run), { badge, notice }, signal),
     getDelaySeconds,
     signal,
   });

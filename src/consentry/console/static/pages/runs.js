@@ -3,14 +3,21 @@ import { createEmptyState } from "../components/notices.js";
 import { createPagedTable } from "../components/tables.js";
 import {
   applyFetchRefusal,
-  createBadge,
   createPageHeader,
+  createRunBadge,
   createSubtext,
   createTime,
-  getRunState,
+  isUnconfirmed,
 } from "../components/widgets.js";
 import { tags } from "../core/dom.js";
-import { formatLabel, formatNames, formatTitle, formatWait, formatWindow } from "../core/format.js";
+import {
+  formatLabel,
+  formatNames,
+  formatTitle,
+  formatUnconfirmedMembers,
+  formatWait,
+  formatWindow,
+} from "../core/format.js";
 import { encodePath, encodeQuery } from "../core/http.js";
 import { openRoute } from "../core/router.js";
 import { hasRole, session } from "../core/session.js";
@@ -20,12 +27,13 @@ const { a, button, div, input } = tags;
 function describeState(run) {
   if (run.reason === "expired") return null;
   if (run.reason) return `${formatLabel(run.reason)}${run.member ? ` at ${run.member}` : ""}`;
+  if (isUnconfirmed(run)) return `Not confirmed by ${formatUnconfirmedMembers(run)}`;
   const waits = run.waiting_for.map((member) => formatWait(member, run.wait_reasons[member]));
   if (waits.length) return `Waiting for ${formatNames(waits)}`;
   return run.escrow && `Computed at ${run.escrow}`;
 }
 
-const createStateCell = (run) => [createBadge(getRunState(run)), createSubtext(describeState(run))];
+const createStateCell = (run) => [createRunBadge(run), createSubtext(describeState(run))];
 
 const COLUMNS = [
   [
@@ -69,8 +77,8 @@ export async function renderPage({ query: { search }, signal }) {
           ? "No title, case reference or id contains this text."
           : "A run starts when an analyst submits a contract.",
       ),
-      getDelaySeconds: (runs) =>
-        runs.some((run) => ["pending_approval", "running"].includes(run.state)) ? 3 : null,
+      // A search can scan for seconds, so a slow list is reloaded less often.
+      getDelaySeconds: (_, loadSeconds) => Math.min(30, 3 + 4 * loadSeconds),
       signal,
     }),
   ];

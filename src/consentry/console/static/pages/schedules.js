@@ -3,7 +3,7 @@ import { createEmptyState } from "../components/notices.js";
 import { createPagedTable } from "../components/tables.js";
 import { createBadge, createPageHeader, createSubtext, createTime } from "../components/widgets.js";
 import { tags } from "../core/dom.js";
-import { formatDuration, formatNumber, formatTitle } from "../core/format.js";
+import { formatInterval, formatNumber, formatTitle } from "../core/format.js";
 import { encodePath, encodeQuery } from "../core/http.js";
 import { callApi, getQualifiedName, hasRole } from "../core/session.js";
 
@@ -12,6 +12,12 @@ const { a, p } = tags;
 const mayStop = (item) =>
   ["active", "suspended"].includes(item.state) &&
   (item.requester === getQualifiedName() || hasRole("officer"));
+
+/** An active schedule has a `message` only if an approver has not confirmed its approval. */
+function createStateBadge({ state, message }) {
+  const isUnconfirmed = state === "active" && message;
+  return isUnconfirmed ? createBadge("pending", "Active, unconfirmed") : createBadge(state);
+}
 
 export async function renderPage({ signal }) {
   const confirmStop = async ({ contract_id }) =>
@@ -33,8 +39,8 @@ export async function renderPage({ signal }) {
         ],
         "wide",
       ],
-      ["Every", (item) => formatDuration(item.every_seconds)],
-      ["State", (item) => [createBadge(item.state), createSubtext(item.message)]],
+      ["Every", (item) => formatInterval(item.every_seconds)],
+      ["State", (item) => [createStateBadge(item), createSubtext(item.message)]],
       [
         "Runs",
         (item) =>

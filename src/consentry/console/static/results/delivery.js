@@ -1,18 +1,31 @@
 // Fetches a result through the gated delivery, and confirms each fetch with a receipt.
 
-import { createRandomId, createTransferError, encodePath, sendRequest } from "../core/http.js";
+import { runHedged } from "../core/hedging.js";
+import {
+  createRandomId,
+  createTransferError,
+  encodePath,
+  sendRequest,
+  sendSingleRequest,
+} from "../core/http.js";
 import { enforceLease, startTimer } from "./lease.js";
 
 const ATTEMPT_COUNT = 3;
 
 async function fetchOnce(token, runId, consume) {
-  const fetchId = createRandomId();
+  const fetchIds = [];
   const controller = new AbortController();
-  try {
-    const query = { fetch_id: fetchId, wait_seconds: 10, lease: true };
-    const options = { query, signal: controller.signal };
+  // Each copy is a fetch with its own id and lease.
+  async function openCopy(copySignal) {
+    fetchIds.push(createRandomId());
+    const query = { fetch_id: fetchIds.at(-1), wait_seconds: 10, lease: true };
+    const options = { query, signal: AbortSignal.any([controller.signal, copySignal]) };
+    const path = encodePath`runs/${runId}/result`;
     const getElapsedSeconds = startTimer();
-    const response = await sendRequest(token, "GET", encodePath`runs/${runId}/result`, options);
+    return { getElapsedSeconds, response: await sendSingleRequest(token, "GET", path, options) };
+  }
+  try {
+    const { response, getElapsedSeconds } = await runHedged(openCopy, token);
     return await consume(enforceLease(response, getElapsedSeconds, controller));
   } catch (error) {
     throw error.name === "AbortError" ? createTransferError() : error; // The lease has ended.
@@ -20,7 +33,8 @@ async function fetchOnce(token, runId, consume) {
     // A receipt states that no more bytes are accepted, so the transfer and its lease end first.
     controller.abort();
     // Without a receipt, a revocation waits until the lease has expired.
-    await sendRequest(token, "POST", `fetches/${fetchId}/receipt`).catch(console.warn);
+    const sendReceipt = (id) => sendRequest(token, "POST", `fetches/${id}/receipt`);
+    await Promise.all(fetchIds.map((id) => sendReceipt(id).catch(console.warn)));
   }
 }
 

@@ -78,6 +78,7 @@ async function createFile(token, runId, extension, sorting) {
 
 const OPERATIONS = { loadPreview, getRows, sortRows, createFile };
 
+self.postMessage("loaded");
 self.onmessage = async ({ data, ports: [port] }) => {
   try {
     port.postMessage({ value: await OPERATIONS[data.operation](...data.args) });
