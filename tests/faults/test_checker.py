@@ -65,8 +65,9 @@ def renew_after_the_only_reinstatement(script):
 
 
 def add_keys_to_a_transfer(script, byte_count):
-    """The release has 9,000 bytes of rows, and 1,600 of keys and headers."""
-    add_reuse_of_outputs(script)["details"]["overhead_byte_count"] = 1600
+    """The release has 9,000 bytes of rows, and the keys of 10 outputs."""
+    add_reuse_of_outputs(script)
+    script.events[-1]["key_count"] = 10
     script.transfers[-1]["byte_count"] = byte_count
 
 
@@ -243,7 +244,7 @@ def add_reuse_of_outputs(script, retained_until=1000):
 def add_key_grant(script, release, contexts):
     fields = {"sender": "b/0", "attempt_id": release["attempt_id"], "table": release["table"]}
     fields["retained_until"] = release["details"]["retention"]["retained_until"]
-    script.add_event("key_grant", release["time"], **fields, contexts=contexts)
+    script.add_event("key_grant", release["time"], **fields, key_count=1, contexts=contexts)
 
 
 def add_reuse_of_two_fills(script, retained_until=900):
@@ -698,3 +699,17 @@ def test_coverage_counts_features_and_concurrency():
 def test_checker_imports_nothing_of_the_product():
     code = "import sys, tests.faults.checker.report; sys.exit('consentry' in sys.modules)"
     subprocess.run([sys.executable, "-c", code], cwd=Path(__file__).parents[2], check=True)
+
+
+@pytest.mark.parametrize(
+    ("overhead_byte_count", "byte_count", "expected_state"),
+    [(1600, 12_800, "valid"), (100, 12_800, "invalid"), (9000, 13_000, "invalid")],
+)
+def test_reported_overhead_only_lowers_the_allowance(
+    overhead_byte_count, byte_count, expected_state
+):
+    script = Script()
+    add_reuse_of_outputs(script)["details"]["overhead_byte_count"] = overhead_byte_count
+    script.events[-1]["key_count"] = 10
+    script.transfers[-1]["byte_count"] = byte_count
+    assert script.get_states()["P1"] == expected_state

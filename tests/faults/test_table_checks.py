@@ -133,6 +133,37 @@ def test_run_has_a_second_pin_only_if_a_purge_kept_all_rows_of_the_first(
     assert script.get_states()["P4"] == expected_state
 
 
+@pytest.mark.parametrize(
+    ("snapshot_id", "start", "is_first_run", "overhead_byte_count"),
+    [
+        pytest.param("replace", 108, True, 0, id="after_a_complete_release"),
+        pytest.param("replace", 99, True, 0, id="before_the_purge"),
+        pytest.param("append", 108, False, 59, id="after_headers_have_left"),
+    ],
+)
+def test_empty_release_allows_no_other_second_pin(
+    snapshot_id, start, is_first_run, overhead_byte_count
+):
+    script = TableScript()
+    release = script.set_snapshot(script.add_release("cases", start), snapshot_id)
+    release.update(run_id=script.cases["release"]["run_id"] if is_first_run else "second")
+    release.update(byte_count=0)
+    details = {"is_complete": False, "closed_at": 111, "overhead_byte_count": overhead_byte_count}
+    release["details"].update(details)
+    assert script.get_states()["P4"] == "invalid"
+
+
+@pytest.mark.parametrize(("byte_count", "expected_state"), [(2000, "valid"), (9000, "invalid")])
+def test_empty_release_explains_no_rows(byte_count, expected_state):
+    script = TableScript()
+    release = script.set_snapshot(script.add_release("cases", 108), "append")
+    release.update(run_id="second", byte_count=0)
+    release["details"].update(is_complete=False, closed_at=111)
+    script.add_transfer(108.1, 108.2)
+    script.transfers[-1]["byte_count"] = byte_count
+    assert script.get_states()["P1"] == expected_state
+
+
 def test_receipt_does_not_cover_the_same_step_at_another_escrow():
     script = TableScript()
     script.add_event("saved_step", 13, object_id="step", piece_ids=["later_piece"])

@@ -8,7 +8,7 @@ from tests.faults.checker.dataset import ATTACHED_AMOUNTS, PooledTables, format_
 from tests.faults.checker.table_changes import (
     check_case_result,
     check_table_changes,
-    is_empty_release_of_purged_rows,
+    has_one_pin,
     reads_cases,
 )
 from tests.faults.checker.verdict import Verdict
@@ -45,12 +45,7 @@ def check_results(history):
         for (bank, table, _), records in history.group_entries(
             analysis.releases, "bank", "table", "run_id"
         ).items():
-            snapshot_ids = {
-                record["details"]["snapshot_id"]
-                for record in records
-                if not is_empty_release_of_purged_rows(history, record)
-            }
-            if len(snapshot_ids) > 1:
+            if not has_one_pin(history, records):
                 verdict.violations.append(f"{key}: {bank} released several snapshots of {table}")
         groups = history.group_entries(fetches, *(["bank"] if analysis.partition_banks else []))
         source = history.find_attached_run(analysis) or analysis

@@ -34,19 +34,49 @@ def check_table_changes(history, verdict):
                 verdict.violations.append(f"{record['bank']} sent {record['key']} after a purge")
 
 
-def is_empty_release_of_purged_rows(history, record):
-    """A stream that a purge stopped before its first byte does not prevent a second pin."""
+def list_preventing_purges(history, record):
+    """Return the purges that may have stopped the stream of `record` before its first byte."""
     details = record["details"]
-    if record.get("byte_count") != 0 or details.get("is_complete") is not False:
-        return False
-    changes = [e for e in history.list_entries("change_table") if e["bank"] == record["bank"]]
-    return any(
-        change.get("snapshot_id") == details["snapshot_id"]
-        and purge["kind"] == "purge"
-        and change["start"] < purge["start"] < details["closed_at"] + history.clock_skew_seconds
-        for change in changes
-        for purge in changes
-    )
+    if (record.get("byte_count"), details.get("is_complete")) != (0, False):
+        return []
+    purges = [e for e in history.list_entries("change_table") if e["kind"] == "purge"]
+    return [
+        purge
+        for purge in purges
+        if purge["bank"] == record["bank"]
+        and not details.get("overhead_byte_count")
+        and _get_snapshot_time(history, record) < purge["start"]
+        and purge["start"] < details["closed_at"] + history.clock_skew_seconds
+    ]
+
+
+def has_one_pin(history, records):
+    """Of one run's release `records` for a table, only an empty one may precede a purge's pin."""
+
+    def is_replaced(record):
+        others = [
+            other
+            for other in records
+            if other["details"]["snapshot_id"] != record["details"]["snapshot_id"]
+            and not list_preventing_purges(history, other)
+        ]
+        return any(
+            all(
+                purge["start"] <= _get_snapshot_time(history, other) < math.inf
+                and purge["start"] < other["start"] + history.clock_skew_seconds
+                for other in others
+            )
+            for purge in list_preventing_purges(history, record)
+        )
+
+    return len({item["details"]["snapshot_id"] for item in records if not is_replaced(item)}) <= 1
+
+
+def _get_snapshot_time(history, record):
+    snapshot = record["bank"], record["details"].get("snapshot_id", "")
+    changes = history.list_entries("change_table")
+    times = (e["start"] for e in changes if (e["bank"], e.get("snapshot_id")) == snapshot)
+    return min(times, default=math.inf)
 
 
 def check_case_result(history, analysis, result, start, end):

@@ -1,9 +1,11 @@
 """Matches the transfers that the relay observed, one to one, with the senders' logged streams."""
 
+import math
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
 
 from tests.faults.checker.fetches import list_fetch_records
+from tests.faults.checker.table_changes import list_preventing_purges
 
 # A request for a fragment holds its permits. One above this size must also hold join keys.
 REQUEST_BYTES_MAX = 32_000
@@ -12,6 +14,8 @@ REQUEST_BYTES_MAX = 32_000
 _START_DELAY_SECONDS_MAX = 120.0
 _FRAMING_RATIO = 1.02
 _FRAMING_BYTES = {"release": 2048, "join_keys": REQUEST_BYTES_MAX}
+# Of each retained output: its segment's header, its id and key, and its part's id
+_OUTPUT_FRAMING_BYTES = 160
 
 
 def list_unexplained_transfers(history, is_permitted=lambda record, transfer: True):
@@ -23,12 +27,15 @@ def list_unexplained_transfers(history, is_permitted=lambda record, transfer: Tr
         if not streams[_get_stream_id(record)]:
             records[record["details"]["sender"], record["details"]["receiver"]].append(record)
         streams[_get_stream_id(record)].append(record)
+    grants = history.group_entries(
+        history.list_node_events("key_grant"), "sender", "attempt_id", "table"
+    )
     transfers = history.list_entries("transfer")
     candidates = [
         [
             record["key"]
             for record in _list_earlier(records[transfer["sender"], transfer["receiver"]], transfer)
-            if _can_explain(streams[_get_stream_id(record)], transfer)
+            if _can_explain(history, streams[_get_stream_id(record)], transfer, grants)
             and is_permitted(record, transfer)
         ]
         for transfer in transfers
@@ -67,7 +74,14 @@ def _get_stream_id(record):
     return record["bank"], record["details"].get("stream_id") or record["key"]
 
 
-def _can_explain(records, transfer):
+def _count_output_keys(record, grants):
+    if "retention" not in record["details"]:
+        return 0
+    events = grants.get((record["details"]["sender"], record["attempt_id"], record["table"]), ())
+    return max((event["key_count"] for event in events), default=0)
+
+
+def _can_explain(history, records, transfer, grants):
     if any(
         record["kind"] != transfer["kind"]
         or record["start"] > transfer["start"]
@@ -77,7 +91,15 @@ def _can_explain(records, transfer):
     ):
         return False
     if not all(record["details"].get("is_complete") for record in records):
-        return True
+        is_empty = all(list_preventing_purges(history, record) for record in records)
+        return not is_empty or transfer["byte_count"] <= _FRAMING_BYTES[transfer["kind"]]
     byte_count = sum(record["byte_count"] for record in records)
-    byte_count += sum(record["details"].get("overhead_byte_count", 0) for record in records)
-    return transfer["byte_count"] <= byte_count * _FRAMING_RATIO + _FRAMING_BYTES[transfer["kind"]]
+    # The node's own count only lowers the allowance. Release 0.6.0 records none.
+    framing_bytes = _FRAMING_BYTES[transfer["kind"]] + sum(
+        min(
+            _count_output_keys(record, grants) * _OUTPUT_FRAMING_BYTES,
+            record["details"].get("overhead_byte_count", math.inf),
+        )
+        for record in records
+    )
+    return transfer["byte_count"] <= byte_count * _FRAMING_RATIO + framing_bytes

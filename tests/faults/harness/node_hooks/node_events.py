@@ -91,6 +91,7 @@ def _report_key_grants(log_event):
                 attempt_id=attempt.attempt_id,
                 table=scans[keys.scan_index].spec.table,
                 retained_until=release.notes[keys.scan_index].retained_until,
+                key_count=sum(len(part.outputs) for part in keys.parts),
                 contexts=sorted({(item.contract_id, item.expires_at) for item in contexts}),
             )
         return release
