@@ -11,6 +11,7 @@ import pytest
 from consentry.consent.approval.validity import PreviewApprovals, PreviewDeliveries
 from consentry.consent.invalidation.deletion_reports import ReportDeletion
 from consentry.consent.messages import DeleteDerivedData, ListDependencies, ListHoldings
+from consentry.escrow.messages import CheckRowLimits
 from consentry.model.errors import OverloadedError, UnavailableError
 from consentry.model.identity import NodeId
 from consentry.runs.listing import ListReceivedRuns, ScanReceivedRuns
@@ -38,6 +39,7 @@ LIMITED_REQUESTS = [
     PreviewDeliveries((("id", (), "escrow"),) * 2),
     PreviewApprovals(("id",) * 2),
     ReportDeletion(()),
+    CheckRowLimits(("id",), "user"),
 ]
 # Besides these, urgent requests are never refused, and internal ones come from at most 5 nodes.
 EXEMPTIONS = {
