@@ -9,6 +9,8 @@ A model-run reading of the history from 0.5.0 to 0.6.0 found seven checks that h
 | "Histogram bin list cannot be NULL" in the query generator | It counts as an error on a row | Kept. A test shows that it is accepted only if a plan of DuckDB fails too |
 | Runs that wait for a roster entry, on real nodes | The file was overwritten by another test | Restored unchanged as `test_roster_resumption.py`. It passes |
 | The fault run's 60 s for a delivery | Windows of schedules were exempt | A window is due 60 s after its end |
+| A transfer may exceed its record by 160 bytes per retained output | The record omitted those bytes | It has them, and the allowance is at most what it states |
+| Deliveries of an attached run's schema | Any number | Exactly one, without a fault |
 | Queries that a group size must refuse | 355 of 393 were deleted with the general check | All are in `disclosing_queries.sql` (4f578f44) |
 
 ## The backlog

@@ -1,0 +1,35 @@
+# The long fault runs after the fixes
+
+On 0.6.0, the 20-minute run missed its delivery target, and the run with 200 schedules had never passed. No seed, limit or load was changed. Every run is listed.
+
+| Run | Commit | Cores | Verdicts | Delivered in time |
+|---|---|---|---|---|
+| `--duration 1200 --seed 6041` | 36abff0e | 20 of its own, beside a busy disk | `erasure` invalid, through the checker's mistake below | 2,760 of 2,760; at most 42 s |
+| `--duration 600 --schedules 200 --rate 0.3 --wave 0 --banks 5` | e259c870 | 14, shared | All valid | 333 of 334: **failed**, by [one window](bugs/slow_approvals_put_windows_in_backlog.md) |
+| The same, with each run's timings logged, to find that cause | Before that fix | 12, shared | All valid | 367 of 367 |
+| `--upgrade-from c3416d7 --duration 180 --seed 71336` | c97f17ba | 7, saturated | All valid | 627 of 628: **failed** |
+| The same, on two commits | 36abff0e, 59097d83 | 16, idle | P2 invalid | All |
+| The same, to trace that | 855f920a | 12, shared | P2 invalid | 761 of 770: **failed** |
+
+## One step at two escrows
+
+The checker reported five pieces of a saved step that a receipt had reported as deleted. The run had saved the step at one escrow, whose majority was then paused, and again at a second.
+Both steps have the same id. The first escrow deleted its own and signed the receipt, and its pieces were gone. The checker had looked up the id's latest pieces, which were the second escrow's.
+It now requires that the receipt's signer has no piece of any attempt. A second reader judged that as strict.
+
+## P2 in the upgrade
+
+The first guess was an old leak after a policy change. That was wrong: it was a leak of 0.4.0. In the traced history, two contracts had all the violations.
+A bank whose nodes all ran 0.6.0 had approved each without a revoked escrow, and added that escrow in a renewal after the reinstatement. No permit or row went to it. That is
+[a bug of 0.6.0](bugs/reinstated_escrow_joins_old_approval.md), for which the checker had just lost its exemption, and which no later release can prevent on an old node.
+
+The checker now allows it only in a renewal by 0.6.0, and still reports a permit at that escrow. A second reader judged that narrowly weaker, and stricter than the checker of 0.6.0.
+The trace also showed a real gap: the upgrade kept such an escrow. It now drops it.
+
+## A second pin
+
+Since [a purge lets a run pin again](bugs/purge_refuses_pinned_run.md), a run can have an empty release record for its first snapshot, and the checker reported two snapshots.
+The first exemption for that accepted three forbidden histories, as a review showed. It now needs a record without any byte, no transfer that it would have to explain, and a later snapshot from that purge on.
+Why the second pin missed that record was not confirmed; a write that reached only a minority would explain it.
+
+The same review found that the checker trusted any `overhead_byte_count` of a release. That count now only lowers the former allowance of 160 bytes per retained output.
