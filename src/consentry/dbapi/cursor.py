@@ -104,14 +104,13 @@ class Cursor:
             return self.run.fetch_result(max(started_at + timeout_seconds - time.monotonic(), 0))
         except (TimeoutError, KeyboardInterrupt) as error:
             run = self.run
-            # An unanswered submission may still take effect, and only its key finds the run.
-            self.connection.cancel_run(lambda: run or client.submit(contract, key))
+            self.connection.cancel_run(run, key)
             if isinstance(error, KeyboardInterrupt):
                 raise
             if run is None:
                 raise OperationalError(
-                    f"the submission has no answer: {error}. If a node answers in the next "
-                    f"{DEFAULT_TIMEOUT_SECONDS:.0f} s, this process cancels the run"
+                    f"the submission has no answer: {error}. If its run appears in the next "
+                    f"{DEFAULT_TIMEOUT_SECONDS:.0f} s, this process cancels it"
                 ) from error
             raise OperationalError(
                 f"no result within timeout_seconds={timeout_seconds}; run {run.run_id} is "

@@ -17,7 +17,7 @@ from consentry.consent.resources.data import EngineResources
 from consentry.ledger.intents import Write
 from consentry.ledger.interface import Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
-from consentry.model.encoding import compute_digest, decode, encode
+from consentry.model.encoding import decode, encode
 from consentry.model.errors import (
     AuthenticationError,
     ConflictError,
@@ -31,6 +31,7 @@ from consentry.runs.open_runs import RUN_GROUP
 from consentry.runs.recipient_index import RUN_TOPIC, create_recipient_records
 from consentry.runs.status import describe_parameters
 from consentry.runtime.pacing import Pacer
+from consentry.wire.run_ids import iter_run_ids
 from consentry.wire.runs import RefusedSubmission, RunRecord, get_run_key
 from consentry.wire.views import RunStatus
 
@@ -122,10 +123,8 @@ class Submissions:
         if submission.run_id is not None:
             yield submission.run_id
             return
-        member = self._resources.member
-        identity = (member, submission.user.name, submission.idempotency_key)
-        for index in range(REFUSAL_COUNT_MAX):
-            yield f"{member}.{compute_digest((*identity, index) if index else identity)[:24]}"
+        member, key = self._resources.member, submission.idempotency_key
+        yield from iter_run_ids(member, submission.user.name, key, REFUSAL_COUNT_MAX)
 
     async def _decide_run(
         self,

@@ -1,6 +1,7 @@
 """Requests whose node is paused or whose reply is lost end in time, with their true outcome."""
 
 import asyncio
+import threading
 import time
 from unittest import mock
 
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 
 import consentry
 from consentry import dbapi
+from consentry.client import blocking
 from consentry.client.endpoint import Endpoint
 from consentry.client.session import Session
 from tests.support.alliances import create_policy, wait_until
@@ -87,9 +89,10 @@ def test_load_whose_reply_is_lost_succeeds_although_no_node_answers(alliance, mo
         assert client.load_table("unanswered", ROWS).row_count == 1
 
 
-def test_driver_cancels_a_submission_that_outlasts_its_timeout(alliance):
+def test_driver_cancels_a_submission_that_outlasts_its_timeout(alliance, monkeypatch):
     profile_path, title = alliance.get_profile_path("bank_01"), "outlasts its timeout"
     fields = {"purpose": "research", "owners": ["bank_01"], "title": title}
+    monkeypatch.setattr("consentry.dbapi.cursor.token_hex", lambda byte_count: "late")
     for index in (1, 2):
         alliance.pause_node("bank_01", index)
     try:
@@ -104,9 +107,35 @@ def test_driver_cancels_a_submission_that_outlasts_its_timeout(alliance):
         for index in (1, 2):
             alliance.resume_node("bank_01", index)
     analyst = alliance.connect("bank_01")
+    # A late copy, since the first node drops the request unless it has a lease on the token
+    analyst.submit({**fields, "sql": "FROM bank_01.payments"}, "late")
     wait_until(
         lambda: [run.status.reason for run in analyst.list_runs(search=title)] == ["cancelled"]
     )
+
+
+@pytest.mark.parametrize("error_type", [TimeoutError, KeyboardInterrupt])
+@pytest.mark.parametrize("is_received", [False, True])
+def test_driver_never_submits_in_order_to_cancel(alliance, monkeypatch, is_received, error_type):
+    title, submit = f"{error_type.__name__} {is_received}", blocking.Client.submit
+
+    def submit_without_answer(client, contract, key, timeout_seconds):
+        monkeypatch.setattr(blocking.Client, "submit", submit)
+        if is_received:
+            threading.Timer(0.2, submit, (analyst, contract, key)).start()
+        raise error_type
+
+    analyst = alliance.connect("bank_01")
+    fields = {"purpose": "research", "owners": ["bank_01"], "title": title}
+    monkeypatch.setattr(blocking.Client, "submit", submit_without_answer)
+    monkeypatch.setattr("consentry.dbapi.connection.DEFAULT_TIMEOUT_SECONDS", 30 * is_received + 1)
+    with dbapi.connect(alliance.get_profile_path("bank_01"), **fields) as connection:
+        with pytest.raises((dbapi.OperationalError, KeyboardInterrupt)):
+            connection.cursor().execute("FROM bank_01.payments")
+        for thread in connection._cancellations:
+            thread.join()
+    reasons = [run.status.reason for run in analyst.list_runs(search=title)]
+    assert reasons == ["cancelled"] * is_received
 
 
 @pytest.mark.parametrize("terminates_tls", [False, True])
