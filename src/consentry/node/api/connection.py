@@ -7,12 +7,14 @@ import weakref
 from collections.abc import Awaitable
 from typing import NoReturn, cast
 
-from aiohttp import web
+from aiohttp import EMPTY_PAYLOAD, StreamReader, web
 
 from consentry.runs.fetch import Fetch
 from consentry.runtime.tasks import ResultT, wait_for_first
 from consentry.streams.sockets import disconnect_socket
 
+# Of one request's unfinished headers or trailers. aiohttp limits only their number and each size.
+HEADER_TOTAL_BYTES_MAX = 1 << 20
 _POLL_SECONDS_MIN = 0.02
 _POLL_SECONDS_MAX = 0.5
 # `tcpi_unacked`, `tcpi_bytes_acked` and `tcpi_notsent_bytes` of Linux's `struct tcp_info`
@@ -36,7 +38,21 @@ class ClientConnection(web.RequestHandler):
         # The delivery service references a fetch until it is closed, usually by a receipt.
         self._fetches: weakref.WeakSet[Fetch] = weakref.WeakSet()
         self._is_lost = asyncio.Event()
+        self._latest_body: StreamReader = EMPTY_PAYLOAD
+        self._header_byte_count = 0
         super().connection_made(transport)
+
+    def data_received(self, data: bytes) -> None:
+        request_count, body_byte_count = self._request_count, self._latest_body.total_bytes
+        super().data_received(data)
+        if self._request_count > request_count:
+            self._latest_body, self._header_byte_count = self._messages[-1][1], 0
+        elif self._latest_body.total_bytes > body_byte_count:
+            self._header_byte_count = 0
+        else:
+            self._header_byte_count += len(data)
+            if self._header_byte_count > HEADER_TOTAL_BYTES_MAX:
+                self.reset()
 
     def connection_lost(self, exception: BaseException | None) -> None:
         self.reset()
