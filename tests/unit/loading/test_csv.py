@@ -52,7 +52,7 @@ def test_compressed_file_loads_unless_truncated(tmp_path, suffix):
         stream.write(PLAIN)
     assert convert(path) == EXPECTED
     path.write_bytes(path.read_bytes()[:-9])
-    with pytest.raises(OSError, match="Truncated"):
+    with pytest.raises(InvalidRequestError, match="Truncated"):
         convert(path)
 
 

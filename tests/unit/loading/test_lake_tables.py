@@ -120,6 +120,11 @@ def test_delta_variant_is_refused(tmp_path):
     assert convert(tmp_path, columns=["variant"]) == {"variant": ("BIGINT", ["1"])}
 
 
+def test_delta_directory_may_be_a_file_url(tmp_path):
+    deltalake.write_deltalake(tmp_path, pa.table({"n": [1]}))
+    assert convert(f"file://{tmp_path}") == {"n": ("BIGINT", ["1"])}
+
+
 def test_delta_partition_of_escaped_bytes_is_refused(tmp_path):
     deltalake.write_deltalake(tmp_path, pa.table({"n": [1], "b": [b"z"]}), partition_by=["b"])
     with pytest.raises(InvalidRequestError, match="escaped bytes"):

@@ -12,8 +12,8 @@ from pathlib import Path
 from typing import NoReturn
 
 import duckdb
-import pyarrow
 
+from consentry.client.loading.compression import open_decompressed
 from consentry.client.loading.csv_footer import FOOTER_HINT, remove_footer
 from consentry.client.loading.csv_header import (
     ONE_COLUMN_HINT,
@@ -54,7 +54,6 @@ from consentry.model.sql import quote_literal
 _HEAD_LINE_COUNT = 100
 _FOOTER_LINE_COUNT_MAX = 1000  # Of a frame at its row limit
 _COPY_CHARACTER_COUNT = 4 << 20
-CODECS = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
 _UNDECODED_PATTERN = re.compile("[\udc80-\udcff]")
 
 
@@ -68,7 +67,7 @@ def open_csv(
     # Undecodable bytes are carried along, so that the error can name their line.
     with (
         check_unchanged(path),
-        pyarrow.input_stream(path, CODECS.get(path.suffix.lower())) as stream,
+        open_decompressed(path) as stream,
         io.TextIOWrapper(stream, options.encoding, "surrogateescape", "") as file,
         workspace.create_copy("rows.csv") as rows_file,
     ):

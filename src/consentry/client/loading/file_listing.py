@@ -28,6 +28,7 @@ _DATA_NAME_PATTERN = re.compile(rf"{_DATA_EXTENSION}$", re.IGNORECASE)
 # Such as the random suffix of a download. A number or a date after the extension is none.
 _EXTENDED_NAME_PATTERN = re.compile(rf"{_DATA_EXTENSION}\.[^/]*[a-z][^/]*$", re.IGNORECASE)
 _TRANSACTION_ID_PATTERN = re.compile(r"-tid-(\d+)-")  # In the name of a file from Databricks
+_BRACKET_PATTERN = re.compile(r"\[[!^]?+\]?+[^\]]*\]")
 _DOT_COMPONENTS = frozenset((".", ".."))
 
 
@@ -159,7 +160,7 @@ def _iter_matches(
                 yield entry
         return
     for entry in _list_entries(file_system, directory, is_recursive=False):
-        if fnmatchcase(entry.path.rpartition("/")[2], patterns[0]):
+        if _is_name_match(entry.path.rpartition("/")[2], patterns[0]):
             if entry.is_directory:
                 yield from _iter_matches(file_system, entry.path, patterns[1:])
             elif len(patterns) == 1 or _is_broken_link(entry):
@@ -174,13 +175,19 @@ def _is_broken_link(entry: _Entry) -> bool:
     return not entry.version and not os.path.exists(entry.path)
 
 
+def _is_name_match(name: str, pattern: str) -> bool:
+    """As in a shell, `[^a]` is `[!a]`."""
+    pattern = _BRACKET_PATTERN.sub(lambda match: re.sub(r"^\[\^", "[!", match[0]), pattern)
+    return fnmatchcase(name, pattern)
+
+
 def _is_match(parts: Sequence[str], patterns: Sequence[str]) -> bool:
     """Return whether `patterns` match the first components of `parts`."""
     if not patterns or not parts:
         return not patterns
     if patterns[0] == "**":
         return _is_match(parts, patterns[1:]) or _is_match(parts[1:], patterns)
-    return fnmatchcase(parts[0], patterns[0]) and _is_match(parts[1:], patterns[1:])
+    return _is_name_match(parts[0], patterns[0]) and _is_match(parts[1:], patterns[1:])
 
 
 def _iter_files(

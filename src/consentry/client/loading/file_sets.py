@@ -30,7 +30,7 @@ _READ_ERRORS = (InvalidRequestError, duckdb.Error, pyarrow.ArrowException, OSErr
 
 def is_file_set(location: str) -> bool:
     path = Path(location)
-    if location.startswith(S3_PREFIX) or path.is_dir() or is_json_lines(path):
+    if location.startswith((S3_PREFIX, "file://")) or path.is_dir() or is_json_lines(path):
         return True
     return not path.exists() and glob.has_magic(location)
 

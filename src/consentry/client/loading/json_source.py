@@ -12,7 +12,7 @@ import msgspec
 import pyarrow
 
 from consentry.client.loading.arrow_source import spool_stream
-from consentry.client.loading.csv_source import CODECS
+from consentry.client.loading.compression import CODECS, open_decompressed
 from consentry.client.loading.pieces import Piece, TextKind
 from consentry.client.loading.source import Workspace
 from consentry.contracts.table_rules import COLUMN_COUNT_MAX
@@ -77,7 +77,7 @@ def _convert_values(name: str, values: list[Any]) -> tuple[pyarrow.Array, TextKi
 
 def iter_json_pieces(workspace: Workspace, path: Path, encoding: str) -> Iterator[Piece]:
     with (
-        pyarrow.input_stream(path, CODECS.get(path.suffix.lower())) as stream,
+        open_decompressed(path) as stream,
         io.TextIOWrapper(stream, encoding) as file,
     ):
         lines = ((number, line) for number, line in enumerate(file, 1) if line.strip())
