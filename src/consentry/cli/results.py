@@ -5,6 +5,7 @@ import json
 import re
 from collections.abc import Iterable, Iterator
 from contextlib import closing
+from decimal import Decimal
 from itertools import chain, count
 from pathlib import Path
 from typing import Any
@@ -19,6 +20,7 @@ from consentry.model.errors import InvalidRequestError
 from consentry.model.text import FORMULA_PATTERN, escape_formula
 
 PRINTED_ROW_COUNT_MAX = 1000
+_PLAIN_DECIMAL_SCALE_MAX = 6  # Arrow writes 0.0000001 as 1E-7.
 _QUOTED_TEXT_OR_EMPTY_LINE = re.compile(rb'"[^"]*"|^(?=\n)', re.MULTILINE)
 
 
@@ -46,6 +48,8 @@ def _format_cell(value: object) -> str:
 def _format_value(value: object) -> str:
     if isinstance(value, list | dict):
         return json.dumps(value, default=_format_value, ensure_ascii=False)
+    if isinstance(value, Decimal):
+        return f"{value:f}"
     return value.hex() if isinstance(value, bytes) else str(value)
 
 
@@ -131,6 +135,12 @@ def _convert_for_csv(batch: pyarrow.RecordBatch) -> pyarrow.RecordBatch:
     return pyarrow.record_batch(columns, names=list(map(escape_formula, batch.column_names)))
 
 
+def _has_exponent(column: pyarrow.Array) -> bool:
+    from pyarrow import compute
+
+    return bool(compute.any(compute.match_substring(column.cast(pyarrow.string()), "E")).as_py())
+
+
 def _convert_column_for_csv(column: pyarrow.Array) -> pyarrow.Array:
     from pyarrow import compute
 
@@ -138,6 +148,8 @@ def _convert_column_for_csv(column: pyarrow.Array) -> pyarrow.Array:
     is_temporal = types.is_temporal(column_type) and not is_time_span(column_type)
     if is_temporal and is_beyond_arrow_text(column):
         return _convert_to_text(column)
+    if types.is_decimal(column_type) and column_type.scale > _PLAIN_DECIMAL_SCALE_MAX:
+        return _convert_to_text(column) if _has_exponent(column) else column
     is_number = types.is_integer(column_type) or types.is_floating(column_type)
     if is_temporal or is_number or types.is_decimal(column_type) or types.is_boolean(column_type):
         return column

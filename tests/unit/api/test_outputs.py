@@ -4,6 +4,7 @@ import asyncio
 import datetime
 import subprocess
 import sys
+from decimal import Decimal
 from pathlib import Path
 
 import duckdb
@@ -111,3 +112,13 @@ def test_value_that_polars_cannot_hold_is_refused(member, client, value):
     member.set_result(duckdb.sql(f"SELECT {value} AS value").to_arrow_table(), 10)
     with pytest.raises(InvalidRequestError, match="Polars cannot hold column 'value'"):
         client.submit(CONTRACT).fetch_polars()
+
+
+@pytest.mark.parametrize("scale", [6, 7, 10])
+def test_small_decimal_has_no_exponent(tmp_path, capsys, scale):
+    texts = [f"{Decimal(number).scaleb(-scale):f}" for number in (0, -1, 10**12)]
+    table = pa.table({"n": pa.array(map(Decimal, texts), pa.decimal128(18, scale))})
+    write_batches(table.to_batches(1), path := tmp_path / "result.csv")
+    assert path.read_text().replace('"', "").split() == ["n", *texts]
+    print_rows(table)
+    assert set(texts) <= set(capsys.readouterr().out.split())
