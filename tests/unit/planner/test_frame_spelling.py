@@ -1,5 +1,7 @@
 """A query over a CSV frame gives the answer that the file's text implies, or is refused."""
 
+from itertools import permutations
+
 import duckdb
 import pyarrow
 import pyarrow.parquet
@@ -168,6 +170,15 @@ def test_sort_and_partition_keys_are_no_operands(tmp_path, expression):
         "SELECT format('NO{}', account::VARCHAR) FROM attached.s",
         f"SELECT max(concat(p.account, ': ', s.account)) FROM {TABLES}",
         "SELECT {'a': upper(max(account)::VARCHAR)} FROM attached.s",
+        *(
+            f"SELECT count(*) FROM ({left} {keyword} {right})"
+            for keyword in ("INTERSECT", "EXCEPT", "EXCEPT ALL")
+            for left, right in permutations(
+                ["SELECT account::VARCHAR FROM attached.s", "SELECT '47.5'"]
+            )
+        ),
+        "SELECT list_position(['47.5'], account::VARCHAR) FROM attached.s",
+        "SELECT levenshtein(account::VARCHAR, '47.5') FROM attached.s",
         *(
             f"SELECT count(*) FROM attached.s WHERE {condition}"
             for condition in (

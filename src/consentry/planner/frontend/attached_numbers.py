@@ -238,6 +238,16 @@ def _check_copied_text(query_name: str, origins: _Origins) -> None:
         )
 
 
+def _is_search(expression: Expression) -> bool:
+    """Return whether a function reduces two texts to a number, as `list_position` does."""
+    return (
+        expression.kind == "function"
+        and expression.name != "struct_extract"
+        and _NUMBER_PATTERN.fullmatch(expression.type) is not None
+        and sum("VARCHAR" in child.type for child in expression.children) > 1
+    )
+
+
 def _replace_kind(origins: _Origins, old_kind: _OriginKind, new_kind: _OriginKind) -> _Origins:
     return frozenset(
         item._replace(kind=new_kind) if item.kind == old_kind else item for item in origins
@@ -298,6 +308,8 @@ class _Tracer:
                 for operands in zip(*inputs, strict=False):
                     self._check_printed_operands(operands)
                     outputs.append(_unite_origins(operands))
+                if isinstance(relation, SetOperation) and not relation.keyword.startswith("UNION"):
+                    _check_copied_text(self._query_name, _unite_origins(outputs))
                 if isinstance(relation, Recursion):
                     self._recursions[relation.cte_index] = outputs
             case WorkingTable():
@@ -358,7 +370,7 @@ class _Tracer:
     def _trace_copies(self, expression: Expression, origins: _Origins) -> _Origins:
         """Refuse a test of a copied number's text, and return `origins` with their new kinds."""
         name = expression.name
-        if expression.type == "BOOLEAN" and name not in _ACCEPTED_TESTS:
+        if (expression.type == "BOOLEAN" and name not in _ACCEPTED_TESTS) or _is_search(expression):
             _check_copied_text(self._query_name, origins)
         if name in _COMPUTING_FUNCTIONS:
             return frozenset(item for item in origins if item.kind != "copied_number")
