@@ -19,7 +19,7 @@ An entry there that is marked "Superseded" concerns the general group check. A q
 | Owner | [tables](tables.md), [loading](loading.md), [export-spellings](export-spellings.md), [load-speed](load-speed.md), [file-sets](file-sets.md), [table-upkeep](table-upkeep.md), [live-tables](live-tables.md), [elapsed-retention](elapsed-retention.md), [verified-reads](verified-reads.md), [part-pruning](part-pruning.md), [table-indexes](table-indexes.md), [scheduling](scheduling.md), [order-of-service](order-of-service.md), [scan-offloading](scan-offloading.md), [lagging-part-ranges](lagging-part-ranges.md), [scan-cpu](scan-cpu.md), [scan-specs](scan-specs.md), [scan-cache](scan-cache.md), [scan-processes](scan-processes.md), [send-first](send-first.md), [encodings](encodings.md), [row-order](row-order.md), [streams](streams.md), [large-streams](large-streams.md), [link-pacing](link-pacing.md), [one-reader-per-format](one-reader-per-format.md), [competing-writers](competing-writers.md), [append-latency](append-latency.md), [expedited-callbacks](expedited-callbacks.md), [part-bounds](part-bounds.md) | [column-cache](column-cache.md) |
 | Escrow | [sandbox](sandbox.md), [compute](compute.md), [escrow-rewrites](escrow-rewrites.md), [placement](placement.md), [admission](admission.md), [job-limits](job-limits.md), [memory-budget](memory-budget.md), [exchange](exchange.md), [stage-cpu](stage-cpu.md), [slow-nodes-in-stages](slow-nodes-in-stages.md), [bucket-encoding](bucket-encoding.md) | [escrow-slots](escrow-slots.md), [partitioned-joins](partitioned-joins.md) |
 | Nodes and network | [transport](transport.md), [partial-failures](partial-failures.md), [load-is-not-a-fault](load-is-not-a-fault.md), [client-failover](client-failover.md), [overload](overload.md), [run-queue](run-queue.md), [cost-of-waiting](cost-of-waiting.md), [lookup-cost](lookup-cost.md), [control-plane-floors](control-plane-floors.md), [control-plane](control-plane.md), [wave-control-plane](wave-control-plane.md), [submission-bursts](submission-bursts.md), [waiting-runs-at-an-owner](waiting-runs-at-an-owner.md), [cold-members](cold-members.md), [idle-memory](idle-memory.md), [background-calls](background-calls.md), [growth-sites](growth-sites.md), [load-sites](load-sites.md) | |
-| Interfaces | [interfaces](interfaces.md), [webhooks](webhooks.md), [console](console.md), [resumed-downloads](resumed-downloads.md), [reported-states](reported-states.md), [long-history](long-history.md), [local-alliance](local-alliance.md), [acceptance](acceptance.md) | |
+| Interfaces | [interfaces](interfaces.md), [sqlalchemy-floats](sqlalchemy-floats.md), [webhooks](webhooks.md), [console](console.md), [resumed-downloads](resumed-downloads.md), [reported-states](reported-states.md), [long-history](long-history.md), [local-alliance](local-alliance.md), [acceptance](acceptance.md) | |
 | Structure | [source-layout](source-layout.md), [task-graph](task-graph.md), [invalidation](invalidation.md), [data-plane-constants](data-plane-constants.md), [manual](manual.md) | |
 | Correctness | [promises](promises.md), [restored-checks](restored-checks.md), [long-fault-runs](long-fault-runs.md), [old-alliance-limits](old-alliance-limits.md), [fault-testing](fault-testing.md), [simulation](simulation.md), [differential-testing](differential-testing.md), [mechanism-pairs](mechanism-pairs.md), [review](review.md), [second-review](second-review.md), [library-assumptions](library-assumptions.md), [fault-run-coverage](fault-run-coverage.md), [independent-check-0.6](independent-check-0.6.md) | |
 | Upgrades | [versions](versions.md), [release-0.6](release-0.6.md), [checks-after-the-fixes](checks-after-the-fixes.md) | |

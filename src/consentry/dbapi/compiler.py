@@ -31,7 +31,7 @@ _TYPES: dict[str, types.TypeEngine[Any]] = {
     "TIME": types.TIME(),
     "TIMESTAMP WITH TIME ZONE": types.TIMESTAMP(timezone=True),
     "FLOAT": types.REAL(),
-    "DOUBLE": floats.Double(),
+    "DOUBLE": types.Float(),
     **dict.fromkeys(["TINYINT", "UTINYINT", "SMALLINT"], types.SMALLINT()),
     **dict.fromkeys(["USMALLINT", "INTEGER"], types.INTEGER()),
     **dict.fromkeys(["UINTEGER", "BIGINT"], types.BIGINT()),
@@ -107,8 +107,8 @@ _expansion: ContextVar[_Expansion] = ContextVar("expansion")  # Threads share a 
 class Compiler(base.PGCompiler):
     def __init__(self, *arguments: Any, **options: Any) -> None:
         self._operands: dict[str, Any] = {}  # The left side of `IN`, by its list's key
-        self._operand_texts: dict[str, str] = {}  # Its SQL, unless that has an expansion too
-        self.compared_operands: dict[str, set[str | None]] = {}  # See `floats.adapt_placeholders`
+        self._catalog_types: dict[str, list[str | None]] = {}  # Of its fields, by the same key
+        self._is_rounded: dict[str, bool] = {}  # By a parameter's key
         self._unparenthesized_keys: set[str] = set()
         self._parameter_names: dict[str, str] = {}  # By their lower case
         super().__init__(*arguments, **options)
@@ -118,13 +118,21 @@ class Compiler(base.PGCompiler):
             binary = values.merge_list_items(binary)
         if isinstance(binary.right, BindParameter) and binary.right.expanding:
             self._operands[binary.right.key] = binary.left
-            if "__[POSTCOMPILE_" not in (sql := self.process(binary.left, **options)):
-                self._operand_texts[binary.right.key] = sql
+            self._record_catalog_types(binary.right.key, floats.list_catalog_types(binary.left))
         elif operators.is_comparison(binary.operator):
             binary = floats.adapt_comparison(binary)
         elif binary.operator is operators.mul:
             options["factors"] = arithmetic.add_factors(options.get("factors", ()), binary)
         return super().visit_binary(binary, *arguments, **options)  # type: ignore[no-untyped-call]
+
+    def _record_catalog_types(self, key: str, names: list[str | None]) -> None:
+        """A list is expanded once, whatever the number of its operands."""
+        earlier_names = self._catalog_types.setdefault(key, names)
+        for index, (earlier, name) in enumerate(zip(earlier_names, names, strict=False)):
+            if earlier != name:
+                if "FLOAT" in (earlier, name):
+                    raise floats.create_shared_parameter_error()
+                earlier_names[index] = None
 
     def visit_expression_clauselist(self, clauselist: Any, **options: Any) -> Any:
         if clauselist.operator is operators.mul:
@@ -134,10 +142,9 @@ class Compiler(base.PGCompiler):
     def visit_bindparam(self, bindparam: Any, **options: Any) -> Any:  # type: ignore[override]
         """Leave the parentheses of an `IN` list to its expansion, since `IN $items` has none."""
         sql = super().visit_bindparam(bindparam, **options)  # type: ignore[no-untyped-call]
-        if not bindparam.expanding:
-            operand = floats.get_compared_operand(bindparam)
-            operand_sql = None if operand is None else self.process(operand, **options)
-            self.compared_operands.setdefault(sql, set()).add(operand_sql)
+        is_rounded = isinstance(bindparam.type, floats.Float32)
+        if self._is_rounded.setdefault(bindparam.key, is_rounded) != is_rounded:
+            raise floats.create_shared_parameter_error()
         is_plain_list = re.fullmatch(r"\(__\[POSTCOMPILE_\w+\]\)", sql) is not None
         is_wrapped = options.get("skip_bind_expression")
         if is_plain_list and not is_wrapped and bindparam in self.post_compile_params:
@@ -190,9 +197,7 @@ class Compiler(base.PGCompiler):
         converted = values.convert_items(
             list(map(processor, items)) if processor else items, operand_type
         )
-        if operand is not None and floats.depends_on_operand_type(converted, operand_type):
-            operand_sql = self._operand_texts.get(parameter.key)
-            return [], floats.format_typed_list(converted, operand_sql)
+        converted = floats.adapt_items(converted, self._catalog_types.get(parameter.key, [None])[0])
         is_short = len(items) <= _ITEM_PARAMETER_COUNT_MAX
         # Only a literal or a parameter of its own takes the type of an operand that SQLAlchemy does
         # not know. In `text()`, a long list stays a parameter, which a tokenized column needs.
@@ -219,28 +224,19 @@ class Compiler(base.PGCompiler):
         item_types = getattr(parameter.type, "types", [types.NullType()] * len(rows[0]))
         if any(len(row) != len(item_types) for row in rows):
             raise exc.CompileError(f"each tuple of the IN list must have {len(item_types)} items")
-        columns = [
-            values.convert_items(
-                [self._process_value(item, type_) for item in column], type_, is_field=True
+        catalog_types = dict(enumerate(self._catalog_types.get(parameter.key, ())))
+        columns = []
+        for index, type_ in enumerate(item_types):
+            items = values.convert_items(
+                [self._process_value(r[index], type_) for r in rows], type_
             )
-            for column, type_ in zip(zip(*rows, strict=True), item_types, strict=True)
-        ]
+            columns.append(floats.adapt_items(items, catalog_types.get(index)))
         texts = (", ".join(map(values.format_literal, row)) for row in zip(*columns, strict=True))
         return f"({', '.join(f'({text})' for text in texts)})"
 
     def _process_value(self, value: Any, type_: Any) -> Any:
         processor = type_._cached_bind_processor(self.dialect)
         return processor(value) if processor else value
-
-    def render_literal_bindparam(self, bindparam: Any, **options: Any) -> Any:  # type: ignore[override]
-        sql = super().render_literal_bindparam(bindparam, **options)  # type: ignore[no-untyped-call]
-        if (operand := floats.get_compared_operand(bindparam)) is None:
-            return sql
-        value = options.get("render_literal_value", bindparam.effective_value)
-        operand_sql = self.process(operand, literal_binds=True)
-        return floats.format_compared_value(
-            sql, self._process_value(value, bindparam.type), [operand_sql]
-        )
 
     def render_literal_value(self, value: Any, type_: Any) -> Any:
         """The literal of an `Integer` would truncate 2.5, and so match the rows that have 2."""
@@ -272,6 +268,7 @@ class Compiler(base.PGCompiler):
         return f"list_transform([{{'a': {left}, 'b': {right}}}], lambda _pair: {quotient})[1]"
 
     def visit_round_func(self, function: Any, **options: Any) -> str:
+        options.pop("factors", None)  # The cast has no check for lost decimals, so it keeps all.
         options["rounded_operand"] = next(iter(function.clauses), None)
         return f"round{self.function_argspec(function, **options)}"
 

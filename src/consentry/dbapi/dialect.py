@@ -12,7 +12,7 @@ import consentry.dbapi
 from consentry.contracts.column_types import unite_types
 from consentry.dbapi.compiler import Compiler, Preparer, TypeCompiler, parse_type
 from consentry.dbapi.errors import OperationalError, translate_errors
-from consentry.dbapi.floats import adapt_placeholders
+from consentry.dbapi.floats import CATALOG_TYPE_KEY
 from consentry.model.documents import load_document
 from consentry.wire.contract import ContractDraft
 
@@ -56,11 +56,6 @@ class Dialect(default.DefaultDialect):
     def _get_default_schema_name(self, connection: Connection) -> str:
         return _ALLIANCE
 
-    def do_execute(self, cursor: Any, statement: str, parameters: Any, context: Any = None) -> None:
-        if isinstance(compiled := getattr(context, "compiled", None), Compiler):
-            statement = adapt_placeholders(statement, parameters, compiled.compared_operands)
-        cursor.execute(statement, parameters)
-
     def do_ping(self, dbapi_connection: Any) -> bool:
         with translate_errors():
             dbapi_connection.get_client().get_user()
@@ -89,7 +84,13 @@ class Dialect(default.DefaultDialect):
         if table_name.lower() not in tables:
             raise exc.NoSuchTableError(f"{schema or _ALLIANCE}.{table_name}")
         return [
-            {"name": name, "type": parse_type(type_name), "nullable": True, "default": None}
+            {
+                "name": name,
+                "type": parse_type(type_name),
+                "nullable": True,
+                "default": None,
+                "info": {CATALOG_TYPE_KEY: type_name},
+            }
             for name, type_name in tables[table_name.lower()].items()
         ]
 

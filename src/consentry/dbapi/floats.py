@@ -1,49 +1,72 @@
-"""Compares Python floats in the precision of the other operand, as DuckDB does its literals.
+"""Compares a Python float with a reflected column in that column's type.
 
-A DOUBLE parameter would convert a FLOAT operand instead, whose 0.1 is then 0.10000000149011612.
+Beside any other operand it is a DOUBLE, as through the driver, since SQLAlchemy's type of an
+expression may differ from DuckDB's. See journal/sqlalchemy-floats.md.
 """
 
 import math
 import re
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Sequence
 from copy import copy
 from decimal import Decimal
 from typing import Any
 
-from sqlalchemy import exc, types
+import numpy
+from sqlalchemy import Column, exc, types
 from sqlalchemy.sql import operators
-from sqlalchemy.sql.expression import BindParameter, Tuple
+from sqlalchemy.sql.expression import BindParameter, ColumnClause, Label, Tuple
 
-from consentry.dbapi import values
-from consentry.dbapi.arithmetic import get_storage_type, is_integer_type
+from consentry.dbapi.values import convert_value
 
-_INTEGER_SCALE_MAX = 18  # A DECIMAL(38) with this scale holds every 64-bit integer.
-
-
-class Double(types.Float):  # type: ignore[type-arg]
-    """A reflected DOUBLE. A column that is only declared as `Float` may be a FLOAT."""
+CATALOG_TYPE_KEY = "consentry_type"  # In the `info` of a reflected column
+_DOUBLE_INTEGER_MAX = 2**53
+_INTEGER_TYPE_PATTERN = re.compile("U?(TINYINT|SMALLINT|INTEGER|BIGINT)")
+_INTEGER_MAX = 2**64  # Of those types
 
 
-class _ComparedFloat(types.TypeDecorator[Any]):
-    """A float that becomes a decimal with the same digits, which adapts to FLOAT and to DOUBLE."""
+class Float32(types.TypeDecorator[Any]):
+    """A DOUBLE would convert a FLOAT column, whose 0.1 is then 0.10000000149011612."""
 
     impl, cache_ok = types.NullType, True
 
-    def __init__(self, is_real: bool) -> None:
-        super().__init__()
-        self.is_real = is_real
-
     def process_bind_param(self, value: Any, dialect: Any) -> Any:
-        number = values.convert_value(value)
-        if not _differs_as_float32(number):
-            return value
-        if isinstance(digits := values.convert_float(number), float) or _has_large_scale(digits):
-            return values.round_to_float32(number) if self.is_real else value
-        return digits
+        return _round_to_float32(convert_value(value))
+
+
+def _round_to_float32(value: Any) -> Any:
+    """A float beyond the range of FLOAT stays as it is, and so equals no FLOAT."""
+    if not isinstance(value, float):
+        return value
+    with numpy.errstate(over="ignore", under="ignore"):
+        rounded = float(numpy.float32(value))
+    return rounded if rounded and math.isfinite(rounded) else value
+
+
+def get_catalog_type(operand: Any) -> str | None:
+    """Return DuckDB's type of `operand` if it is a reflected column, also through subqueries."""
+    if not isinstance(operand, ColumnClause | Label):
+        return None
+    names = {
+        column.info.get(CATALOG_TYPE_KEY) if isinstance(column, Column) else None
+        for column in operand.base_columns
+    }
+    return names.pop() if len(names) == 1 else None
+
+
+def list_catalog_types(operand: Any) -> list[str | None]:
+    """Return the `get_catalog_type` of each field of a tuple, or of a scalar `operand`."""
+    return list(map(get_catalog_type, operand.clauses if isinstance(operand, Tuple) else [operand]))
+
+
+def create_shared_parameter_error() -> exc.CompileError:
+    return exc.CompileError(
+        "a parameter that is compared with a FLOAT column is rounded to 32 bits, so its other uses "
+        "need a parameter of their own"
+    )
 
 
 def adapt_comparison(binary: Any) -> Any:
-    """Return `binary` with parameters that adapt to an operand that may be a FLOAT."""
+    """Return `binary` with the type `Float32` for each parameter beside a FLOAT column."""
     adapted = copy(binary)
     adapted.left = _adapt_parameter(binary.left, binary.right)
     if binary.operator in (operators.between_op, operators.not_between_op):
@@ -59,101 +82,44 @@ def _adapt_parameter(parameter: Any, operand: Any) -> Any:
         if len(parameter.clauses) == len(operand.clauses):
             parameter = copy(parameter)
             parameter.clauses = list(map(_adapt_parameter, parameter.clauses, operand.clauses))
-        return parameter
-    operand_type = get_storage_type(getattr(operand, "type", None))  # A list of clauses has none.
-    if (
+    elif (
         isinstance(parameter, BindParameter)
-        and not isinstance(operand, BindParameter)
-        and _may_be_real(operand_type)
         and isinstance(parameter.type, types.Float | types.NullType)
+        and get_catalog_type(operand) == "FLOAT"
     ):
         # `type_coerce` would rename it, and its expression would not match that of `GROUP BY`.
         parameter = parameter._clone(maintain_key=True)
-        parameter.type = _ComparedFloat(isinstance(operand_type, types.REAL))
-        parameter.compared_operand = operand
+        parameter.type = Float32()
     return parameter
 
 
-def get_compared_operand(parameter: Any) -> Any:
-    """Return the operand for which `adapt_comparison` has adapted `parameter`, or None."""
-    return parameter.__dict__.get("compared_operand")
+def adapt_items(items: Sequence[Any], catalog_type: str | None) -> list[Any]:
+    """Return the items of an `IN` list for an operand whose `get_catalog_type` is `catalog_type`.
 
-
-def adapt_placeholders(
-    statement: str, parameters: Mapping[str, Any], operands: Mapping[str, Collection[str | None]]
-) -> str:
-    """Return `statement` with `format_compared_value` of each compared parameter.
-
-    It runs at each execution, since the compiled SQL is cached for all values. `operands` has, by
-    placeholder, the SQL of the operand of each use. None stands for a use outside a comparison.
+    One float makes every item a DOUBLE, so a list in which that would change an item is refused.
     """
-
-    def replace_placeholder(match: re.Match[str]) -> str:
-        uses = operands.get(match[0], ())
-        if not any(uses):
-            return match[0]
-        return format_compared_value(match[0], parameters.get(match[0][1:]), uses)
-
-    return re.sub(r"'[^']*'|\"[^\"]*\"|\$\w+", replace_placeholder, statement)
-
-
-def format_compared_value(sql: str, value: Any, operands: Collection[str | None]) -> str:
-    """Return `sql`, which the binder rounds beside a FLOAT operand if `value` is a DOUBLE."""
-    if not _differs_as_float32(number := values.convert_value(value)):
-        return sql
-    operand, *others = operands
-    if others or operand is None or "__[POSTCOMPILE_" in operand:
+    if catalog_type == "DOUBLE" or not any(isinstance(item, float) for item in items):
+        return list(items)
+    if catalog_type == "FLOAT":
+        numbers = (float(item) if type(item) in (int, Decimal) else item for item in items)
+        return list(map(_round_to_float32, numbers))
+    if _INTEGER_TYPE_PATTERN.fullmatch(catalog_type or ""):
+        return list(map(_convert_for_integer_column, items))
+    if changed := next(filter(_is_changed_as_double, items), None):
         raise exc.CompileError(
-            f"the float {number!r} is very large or very small, so its parameter must have one "
-            "operand, which contains neither an IN list nor //; select the operand in a subquery, "
-            "or declare it as REAL"
+            f"a float in the IN list would round its item {changed!r}; pass no float beside it"
         )
-    return _format_rounding(sql, number, operand)
+    return list(items)
 
 
-def _format_rounding(sql: str, number: float, operand: str) -> str:
-    rounded = values.format_literal(values.round_to_float32(number))
-    return f"CASE WHEN typeof({operand}) = 'FLOAT' THEN {rounded} ELSE {sql} END"
+def _convert_for_integer_column(value: Any) -> Any:
+    """A float that equals no value of the column becomes 0.5, which converts no other item."""
+    if not isinstance(value, float) or not math.isfinite(value):
+        return value
+    return int(value) if value.is_integer() and abs(value) <= _INTEGER_MAX else Decimal("0.5")
 
 
-def _may_be_real(operand_type: Any) -> bool:
-    is_float = isinstance(operand_type, types.Float) and not isinstance(operand_type, Double)
-    return is_float or isinstance(operand_type, types.NullType)
-
-
-def _differs_as_float32(value: Any) -> bool:
-    is_finite_float = isinstance(value, float) and math.isfinite(value)
-    return is_finite_float and values.round_to_float32(value) != value
-
-
-def _has_large_scale(value: Any) -> bool:
-    return isinstance(value, Decimal) and -int(value.as_tuple().exponent) > _INTEGER_SCALE_MAX
-
-
-def depends_on_operand_type(items: Sequence[Any], operand_type: Any) -> bool:
-    """Return whether no one type of the converted `items` suits every type of the operand."""
-    may_be_integer = is_integer_type(operand_type) or isinstance(operand_type, types.NullType)
-    return (may_be_integer and any(map(_has_large_scale, items))) or (
-        _may_be_real(operand_type) and any(map(_differs_as_float32, items))
+def _is_changed_as_double(value: Any) -> bool:
+    return isinstance(value, int | Decimal) and (
+        abs(float(value)) >= _DOUBLE_INTEGER_MAX or Decimal(str(float(value))) != value
     )
-
-
-def format_typed_list(items: Sequence[Any], operand: str | None) -> str:
-    """Return an `IN` list whose items the binder chooses by the type of the SQL `operand`."""
-    if operand is None:
-        raise exc.CompileError(
-            "the IN list has a very large or very small float, so its operand must contain neither "
-            "another IN list nor //; select the operand in a subquery"
-        )
-
-    def format_item(number: Any) -> str:
-        literal = values.format_literal(number)
-        if _differs_as_float32(number):
-            return _format_rounding(literal, number, operand)
-        if _has_large_scale(number) and number != number.to_integral_value():
-            # Like the item, 0.5 equals no integer. Unlike CASE, a field keeps its own type.
-            name = f"CASE WHEN contains(typeof({operand}), 'INT') THEN 'integer' ELSE 'other' END"
-            return f"struct_extract({{'integer': 0.5, 'other': {literal}}}, {name})"
-        return literal
-
-    return f"({', '.join(map(format_item, items))})"

@@ -13,6 +13,7 @@ import pyarrow
 from consentry.client.frames import convert_to_polars
 from consentry.dbapi.errors import NotSupportedError
 from consentry.dbapi.types import TypeCode
+from consentry.model.errors import InvalidRequestError
 
 
 def register_with_polars() -> None:
@@ -44,7 +45,12 @@ def _get_polars_type(parse: Callable[..., Any], *arguments: Any, **options: Any)
             "from consentry.dbapi.connect"
         )
     column = pyarrow.chunked_array([], type_code.arrow_type)
-    return convert_to_polars(pyarrow.table({"column": column})).dtypes[0]
+    try:
+        return convert_to_polars(pyarrow.table({"column": column})).dtypes[0]
+    except InvalidRequestError as error:
+        raise NotSupportedError(
+            f"Polars cannot hold a column of type {type_code}; cast it in the SQL"
+        ) from error
 
 
 def _iter_types(arrow_type: pyarrow.DataType) -> Iterator[pyarrow.DataType]:

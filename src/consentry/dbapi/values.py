@@ -5,14 +5,12 @@ to the type of its first, which truncates them.
 """
 
 import datetime
-import math
 import uuid
 from collections.abc import Sequence
 from copy import copy
 from decimal import Decimal
 from typing import Any
 
-import numpy
 from sqlalchemy import exc, types
 from sqlalchemy.sql import operators
 from sqlalchemy.sql.expression import BindParameter, Null
@@ -21,9 +19,6 @@ from consentry.client.arrays import convert_to_python
 from consentry.contracts.parameters import create_parameters
 from consentry.model.errors import InvalidContractError
 from consentry.model.sql import quote_literal
-
-_DOUBLE_INTEGER_MAX = 2**53
-_FLOAT_SCALE_MAX = 24  # Decimals of a float that becomes a DECIMAL: all 17 digits from 1e-8
 
 
 def convert_value(value: Any) -> Any:
@@ -54,56 +49,13 @@ def merge_list_items(binary: Any) -> Any:
     return merged
 
 
-def convert_items(values: Sequence[Any], operand_type: Any, *, is_field: bool = False) -> list[Any]:
-    """Return the items of an `IN` list, such that DuckDB's common type for them changes none.
-
-    `is_field`: the items are one field of the list's tuples.
-    """
+def convert_items(values: Sequence[Any], operand_type: Any) -> list[Any]:
+    """Return the items of an `IN` list as Python values."""
     items = list(map(convert_value, values))
     has_text = {isinstance(item, str) for item in items if item is not None}
     if len(has_text) > 1 and isinstance(operand_type, types.String | types.NullType):
         raise exc.CompileError("an IN list must not mix text with other types")
-    numbers = [convert_float(item) if isinstance(item, float) else item for item in items]
-    has_double = any(isinstance(item, float) for item in numbers)
-    if not has_double:
-        return numbers
-    if isinstance(operand_type, types.REAL) and is_field:  # A tuple would compare text as text.
-        return [round_to_float32(item) if _is_finite_number(item) else item for item in items]
-    if isinstance(operand_type, types.REAL):  # Text takes the operand's type, FLOAT or DOUBLE.
-        return [str(item) if _is_finite_number(item) else item for item in items]
-    if isinstance(operand_type, types.Float):
-        return items
-    is_exact = isinstance(operand_type, types.Integer | types.DECIMAL)
-    if any(
-        isinstance(item, Decimal) or (isinstance(item, int) and abs(item) >= _DOUBLE_INTEGER_MAX)
-        for item in (numbers if is_exact else items)
-    ):
-        return [Decimal(str(item)) if isinstance(item, float) else item for item in numbers]
     return items
-
-
-def _is_finite_number(value: Any) -> bool:
-    return type(value) in (int, float, Decimal) and math.isfinite(value)
-
-
-def round_to_float32(value: Any) -> float:
-    """A value beyond the range of FLOAT stays as it is, and so matches no FLOAT."""
-    with numpy.errstate(over="ignore", under="ignore"):
-        rounded = float(numpy.float32(value))
-    return rounded if rounded and math.isfinite(rounded) else float(value)
-
-
-def convert_float(value: float) -> int | Decimal | float:
-    """Return an integer or a decimal with the digits of `value`, unless it is too large or small.
-
-    Those adapt to a FLOAT or BIGINT operand, whereas a DOUBLE would convert the operand.
-    """
-    if not math.isfinite(value) or abs(value) >= 2**63:
-        return value
-    if value.is_integer():
-        return int(value)
-    number = Decimal(str(value))
-    return number if -int(number.as_tuple().exponent) <= _FLOAT_SCALE_MAX else value
 
 
 def is_parameter(value: Any) -> bool:

@@ -143,10 +143,10 @@ def test_other_forms_of_in(connection, columns):
         (columns.flag.not_in([True]), [1]),
         (columns.weight.not_in([0.1]), [1, 2]),
         (cast(columns.score, Numeric(38, 2)).in_([Decimal("7.001"), 8]), [1]),
-        (func.abs(columns.weight).in_([0.1, 2.3] * 20), [0, 1]),
-        (func.abs(columns.weight).in_([0.1, 0.30000000000000004]), [0]),
+        (func.abs(columns.weight).in_([ROWS[0]["weight"], 2.3] * 20), [0]),
+        (columns.weight.in_([Decimal("0.1"), 2.3]), [0, 1]),
         (sqlalchemy.tuple_(columns.weight, columns.id).in_([(0.1, 0), (1e-30, 1)]), [0]),
-        (sqlalchemy.column("weight", sqlalchemy.Float).in_([2.3]), [1]),
+        (sqlalchemy.column("weight", sqlalchemy.Float).in_([2.3, 0.5]), [2]),
         (sqlalchemy.tuple_(columns.weight, columns.id).in_([(0.1, 0), (2.3, 1)]), [0, 1]),
         (sqlalchemy.tuple_(columns.weight, columns.id).in_([(0.1, 0), (0.1 + 0.2, 1)]), [0]),
         (sqlalchemy.tuple_(columns.weight, columns.id).in_([(ROWS[1]["weight"], 1)]), [1]),
@@ -249,14 +249,17 @@ def test_floor_division_is_total_unless_it_may_overflow(divisor, is_safe):
     column = Expression("column", "BIGINT", "0")
     literal = Expression("constant", "BIGINT", str(divisor))
     quotient = Expression("function", "BIGINT", "//", (column, literal))
+    quotient = Expression("function", "BIGINT", "trunc", (quotient,))
     decrement = Expression("cast", "BIGINT", "", (Expression("column", "BOOLEAN", "1"),))
     difference = Expression("function", "BIGINT", "-", (quotient, decrement))
     assert _is_quotient_decrement(difference) is is_safe
 
 
-@pytest.mark.parametrize("declared_type", [sqlalchemy.REAL, sqlalchemy.Float, None])
-def test_float_column_equals_a_python_float(connection, columns, declared_type):
-    weight, ratio = (sqlalchemy.column(name, declared_type) for name in ("weight", "ratio"))
+@pytest.mark.parametrize("is_subquery", [False, True])
+def test_float_column_equals_a_python_float(connection, columns, is_subquery):
+    if is_subquery:
+        columns = select(columns.id, columns.weight.label("weight"), columns.ratio).subquery().c
+    weight, ratio = columns.weight, columns.ratio
     for condition, expected_ids in [
         (weight == 0.1, [0]),
         (weight == 2.3, [1]),  # From the cache
@@ -272,25 +275,34 @@ def test_float_column_equals_a_python_float(connection, columns, declared_type):
         assert select_ids(connection, columns, condition) == expected_ids
 
 
-def test_untyped_float_expression_equals_a_large_float(connection, columns):
-    operand = func.coalesce(
-        func.nullif(columns.weight, columns.weight), cast(1e30, sqlalchemy.REAL)
-    )
-    assert select_ids(connection, columns, func.abs(operand) == 1e30) == [0, 1, 2]
+def test_float_is_not_rounded_beside_a_double_that_is_typed_as_real(connection, columns):
+    both = select(columns.weight).union_all(select(columns.ratio)).subquery().c.weight
+    assert connection.scalars(select(both).where(both == 0.1)).all() == [0.1]
+    assert select_ids(connection, columns, sqlalchemy.column("ratio", sqlalchemy.REAL) == 0.1) == [
+        0
+    ]
 
 
-@pytest.mark.parametrize("sql_type", [sqlalchemy.REAL, sqlalchemy.Float])
-def test_untyped_expression_equals_a_float_of_any_magnitude(connection, columns, sql_type):
-    for number in (0.1, 1e30, 1e-30):  # The later statements are compiled from the cache.
-        operand = func.abs(cast(number, sql_type))
-        condition = sqlalchemy.and_(
-            operand == number,
-            operand.between(number, number),
-            sqlalchemy.tuple_(operand, columns.id) == (number, 1),
-        )
-        assert select_ids(connection, columns, condition) == [1]
-    sql = condition.compile(connection, compile_kwargs={"literal_binds": True})
-    assert select_ids(connection, columns, sqlalchemy.text(str(sql))) == [1]
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the float is a DOUBLE, as in DuckDB")
+def test_float_expression_equals_a_python_float(connection, columns):
+    assert select_ids(connection, columns, func.abs(columns.weight) == 0.1) == [0]
+
+
+@pytest.mark.parametrize("number", [0.1, 1e30, 1e-30])
+def test_cast_of_a_float_equals_a_float_expression(connection, columns, number):
+    operand = func.abs(cast(number, sqlalchemy.REAL))
+    assert select_ids(connection, columns, operand == cast(number, sqlalchemy.REAL)) == [0, 1, 2]
+
+
+def test_literal_of_a_float_equals_a_float_column(connection, columns):
+    sql = (columns.weight == 0.1).compile(connection, compile_kwargs={"literal_binds": True})
+    assert select_ids(connection, columns, sqlalchemy.text(str(sql))) == [0]
+
+
+def test_long_list_of_floats_rounds_no_text(connection, columns):
+    score = func.json_extract(func.json_object("score", columns.price), "$.score")
+    condition = score.in_([0.3, None, *(index + 1.5 for index in range(400))])
+    assert select_ids(connection, columns, condition) == []  # 0.285 has the one decimal 0.3.
 
 
 def test_tuple_of_a_float_column_equals_a_python_float(connection, columns):
@@ -300,11 +312,14 @@ def test_tuple_of_a_float_column_equals_a_python_float(connection, columns):
     assert select_ids(connection, columns, row != (0.1, 0.1)) == [1, 2]
 
 
-def test_large_float_with_two_untyped_operands_is_refused(connection, columns):
-    bound = bindparam("bound", 1e30)
-    condition = (func.abs(columns.weight) < bound) & (func.abs(columns.ratio) < bound)
-    with pytest.raises(DIALECT_ERRORS, match="must have one operand"):
-        select_ids(connection, columns, condition)
+def test_parameter_of_a_float_column_and_another_operand_is_refused(connection, columns):
+    bound, items = bindparam("bound", 0.1), bindparam("items", [0.1, 8.0], expanding=True)
+    for first, second in [(columns.weight, columns.ratio), (columns.ratio, columns.weight)]:
+        for condition in [(first < bound) & (second < bound), first.in_(items) | second.in_(items)]:
+            with pytest.raises(DIALECT_ERRORS, match="a parameter of their own"):
+                select_ids(connection, columns, condition)
+    for first, second in [(columns.score, columns.ratio), (columns.ratio, columns.score)]:
+        assert select_ids(connection, columns, first.in_(items) | second.in_(items)) == [0, 1]
 
 
 def test_float_keeps_its_value_beside_other_operands(connection, columns):
@@ -326,7 +341,7 @@ def test_float_column_matches_a_list_with_a_large_float(connection, columns):
         ("ratio", [0.1, 1e30, 1e-300], [0, 2]),
         ("score", [8, 1e30], [1]),
     ]:
-        assert select_ids(connection, columns, func.abs(columns[name]).in_(items)) == expected_ids
+        assert select_ids(connection, columns, columns[name].in_(items)) == expected_ids
 
 
 @pytest.mark.parametrize("name", ["rate", "ratio", "weight"])
@@ -538,9 +553,10 @@ def test_array_parameter_that_would_change_is_refused(driver, array):
 
 def test_large_bigint_matches_a_list_with_a_float_of_many_decimals(connection, columns):
     assert select_ids(connection, columns, columns.card.in_([5, 1.2345678901234567e-7])) == []
-    for operand in (columns.card, func.nullif(columns.card, 0)):
-        condition = operand.not_in([CARD, 1.2345678901234567e-7])
-        assert select_ids(connection, columns, condition) == [1, 2]
+    items = [CARD, 1.2345678901234567e-7]
+    assert select_ids(connection, columns, columns.card.not_in(items)) == [1, 2]
+    with pytest.raises(DIALECT_ERRORS, match="would round its item"):
+        select_ids(connection, columns, func.nullif(columns.card, 0).not_in(items))
 
 
 def test_product_of_two_unscaled_casts_to_numeric_is_computed(connection, columns):
@@ -554,5 +570,16 @@ def test_product_of_two_unscaled_casts_to_numeric_is_computed(connection, column
         connection.scalar(select(factor * factor).where(columns.id == 1))  # It has 17 decimals.
 
 
+def test_rounded_factor_keeps_its_decimals(connection, columns):
+    one = cast(columns.id, Numeric)
+    product = one * one * func.round(cast(columns.ratio + 0.023456789012345, Numeric), 13)
+    assert connection.scalar(select(product).where(columns.id == 1)) == Decimal("0.3234567890123")
+
+
 def test_floor_division_of_the_largest_ubigint_by_one_is_exact(connection, columns):
     assert connection.scalar(select(columns.unsigned // 1).where(columns.id == 0)) == 2**64 - 1
+
+
+def test_polars_refuses_a_struct_with_an_interval_through_sqlalchemy(connection):
+    with pytest.raises(dbapi.NotSupportedError, match="a column of type struct"):
+        polars.read_database("SELECT {'n': to_days(1)} FROM alliance.numbers", connection)

@@ -8,12 +8,14 @@ from consentry.ir.expressions import Expression, create_column
 from consentry.planner.analysis.total_expressions import (
     find_partial_operation,
     has_partial_operation,
+    has_uniform_cost,
 )
 
 
 def create_decrement(column_type, divisor, cast_name):
     operands = create_column(0, column_type), Expression("constant", column_type, str(divisor))
     quotient = Expression("function", column_type, "//", operands)
+    quotient = Expression("function", column_type, "trunc", (quotient,))
     if cast_name:
         quotient = Expression("cast", "TINYINT", cast_name, (quotient,))
     flag = Expression("cast", quotient.type, "CAST", (create_column(1, "BOOLEAN"),))
@@ -37,7 +39,7 @@ def test_decrement_is_total_only_if_it_cannot_fail(
     expression = create_decrement(column_type, divisor, cast_name)
     assert (find_partial_operation(expression) is None) == is_total
     assert has_partial_operation(expression) != is_total
-    quotient_sql = f"'{value}'::{column_type} // {divisor}"
+    quotient_sql = f"trunc('{value}'::{column_type} // {divisor})"
     if cast_name:
         quotient_sql = f"{cast_name}({quotient_sql} AS TINYINT)"
     sql = f"SELECT {quotient_sql} - true::{expression.type}"
@@ -53,7 +55,8 @@ def test_decrement_is_total_only_if_it_cannot_fail(
 def test_constant_that_casts_can_change_is_not_total(operand_name):
     """`true::VARCHAR::BLOB::BIT::INTEGER` is 1953658213, and `2::BOOLEAN::INTEGER` is 1."""
     expression = create_decrement("INTEGER", 2, None)
-    quotient, flag = expression.children
+    truncated, flag = expression.children
+    (quotient,) = truncated.children
     column, divisor = quotient.children
     if operand_name == "divisor":
         for type_name in ("BOOLEAN", "INTEGER"):
@@ -62,7 +65,8 @@ def test_constant_that_casts_can_change_is_not_total(operand_name):
         flag = Expression("constant", "BOOLEAN", "true")
         for type_name in ("VARCHAR", "BLOB", "BIT", "INTEGER"):
             flag = Expression("cast", type_name, "CAST", (flag,))
-    changed = replace(expression, children=(replace(quotient, children=(column, divisor)), flag))
+    truncated = replace(truncated, children=(replace(quotient, children=(column, divisor)),))
+    changed = replace(expression, children=(truncated, flag))
     assert find_partial_operation(expression) is None
     assert find_partial_operation(changed) == changed
     assert has_partial_operation(changed)
@@ -74,7 +78,19 @@ def test_constant_that_casts_can_change_is_not_total(operand_name):
 )
 def test_truncated_quotient_is_total_only_if_the_integer_is(column_type, divisor, is_total):
     expression = create_decrement(column_type, divisor, None)
-    quotient, flag = expression.children
-    truncated = Expression("function", column_type, "trunc", (quotient,))
-    expression = replace(expression, children=(truncated, flag))
     assert (find_partial_operation(expression) is None) == is_total
+
+
+def test_each_operation_by_itself_still_needs_a_waiver():
+    """Release 0.6.0 approved these with a waiver, which has no effect on a safe form."""
+    decrement = create_decrement("BIGINT", 2, None)
+    truncated, flag = decrement.children
+    (quotient,) = truncated.children
+    assert has_uniform_cost(decrement)
+    for expression in (
+        truncated,
+        replace(truncated, children=quotient.children[:1]),
+        replace(decrement, children=(quotient, flag)),
+    ):
+        assert find_partial_operation(expression) == expression
+        assert not has_uniform_cost(expression)

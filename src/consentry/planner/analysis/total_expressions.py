@@ -68,7 +68,7 @@ def find_partial_operation(expression: Expression, digit_count_max: int = 39) ->
         return None
     if not _is_total_operation(expression, digit_count_max):
         return expression
-    parts = (find_partial_operation(child, digit_count_max) for child in expression.children)
+    parts = (find_partial_operation(child, digit_count_max) for child in _list_operands(expression))
     return next(filter(None, parts), None)
 
 
@@ -94,7 +94,7 @@ def has_partial_operation(expression: Expression) -> bool:
         or name in _KEY_FUNCTIONS
         or (name in _PATTERN_FUNCTIONS and not get_column_indexes(*children[1:]))
     )
-    return not is_total or any(map(has_partial_operation, children))
+    return not is_total or any(map(has_partial_operation, _list_operands(expression)))
 
 
 def can_reveal_by_failure(expression: Expression) -> bool:
@@ -131,11 +131,10 @@ def has_uniform_cost(expression: Expression) -> bool:
         expression.kind == "cast"
         or name in _UNIFORM_OPERATIONS
         or _is_quotient_decrement(expression)
-        or _is_integer_truncation(expression)
         or (name in _UNARY_FUNCTIONS and len(children) == 1)
         or (name == "COALESCE" and not get_column_indexes(*children[1:]))  # It tests only for NULL
     )
-    return is_listed and all(map(has_uniform_cost, children))
+    return is_listed and all(map(has_uniform_cost, _list_operands(expression)))
 
 
 def _is_always_storable(expression: Expression) -> bool:
@@ -227,11 +226,22 @@ def _is_total_operation(expression: Expression, digit_count_max: int) -> bool:
         return all(item.kind == "constant" and pattern.fullmatch(item.name) for item in others)
     if name == "-":
         return _is_quotient_decrement(expression)
-    if name == "trunc":
-        return _is_integer_truncation(expression)
     if name in _DATE_PARTS:
         return name in _list_defined_parts(children[0].type)
     return name in _FUNCTIONS or (name in _DOUBLE_FUNCTIONS and expression.type == "DOUBLE")
+
+
+def _list_operands(expression: Expression) -> tuple[Expression, ...]:
+    """Return the children of `expression`, without the `trunc` of a quotient's decrement."""
+
+    def remove_truncation(operand: Expression) -> Expression:
+        (child,) = operand.children
+        is_cast = operand.kind == "cast"
+        return replace(operand, children=(remove_truncation(child),)) if is_cast else child
+
+    if _is_quotient_decrement(expression):
+        return remove_truncation(expression.children[0]), expression.children[1]
+    return expression.children
 
 
 def _is_integer_truncation(expression: Expression) -> bool:
@@ -244,13 +254,18 @@ def _is_integer_truncation(expression: Expression) -> bool:
 
 
 def _is_quotient_decrement(expression: Expression) -> bool:
-    """Match `x // n - CAST(boolean AS INTEGER)`, which cannot overflow a signed type if n >= 2."""
+    """Match `trunc(x // n) - CAST(boolean AS INTEGER)`, which cannot overflow if n >= 2.
+
+    Only the SQLAlchemy dialect's spelling matches, and neither operation does by itself: a query
+    that becomes a safe form loses its waiver, and its stored results.
+    """
     is_signed = expression.type in INTEGER_TYPES and not expression.type.startswith("U")
     if not is_signed or expression.name != "-" or len(expression.children) != 2:
         return False
     quotient, decrement = map(strip_casts, expression.children)
-    if _is_integer_truncation(quotient):
-        (quotient,) = quotient.children
+    if not _is_integer_truncation(quotient):
+        return False
+    (quotient,) = quotient.children
     if (quotient.kind, quotient.name, decrement.type) != ("function", "//", "BOOLEAN"):
         return False
     divisor = strip_casts(quotient.children[1])

@@ -1,0 +1,17 @@
+# A Python float in SQLAlchemy is a DOUBLE, except beside a reflected column
+
+DuckDB converts a FLOAT operand to match a DOUBLE parameter, so `weight == 0.1` finds no row, although the literal `0.1` does.
+SQLAlchemy cannot tell the dialect which operands are FLOAT: it gives an expression the type of its left operand, a function often none, and a declared column whatever its author wrote.
+
+| Option | Result |
+|---|---|
+| Pass a decimal with the float's digits, which adapts to FLOAT and DOUBLE | Built and removed. DuckDB cast text and JSON operands to the decimal's scale, so 0.8 matched 0.84. A `DECIMAL(38,2)` or a BIGINT overflowed the common type. No decimal holds 1e30 or 1e-30 |
+| Round to 32 bits if SQLAlchemy's type is `REAL` | Built and removed. FLOAT times DOUBLE has that type, and missed its own value |
+| Let the binder choose, with `CASE WHEN typeof(operand) = 'FLOAT'` | Built for extreme values and removed. It is exact, but repeats the operand, and so refused operands with a list or `//`, and parameters with two uses. For all values, it would change the template hash of every comparison of an untyped operand |
+| **Adapt only beside a reflected column** | Chosen. The catalog states that type, and `Column.info` carries it through aliases, subqueries and unions |
+
+The wrong guess was that one more case would complete the rewriting: each of its extensions brought a new wrong answer.
+Every other operand now gives what the driver gives for the same SQL, which a seeded test checks with 600 comparisons over 13 column types.
+
+The cost is that `abs(weight) == 0.1` and a column that is only declared need `cast(0.1, REAL)`, as in release 0.6.0.
+A parameter has one value, so one that a FLOAT column shares with another use is refused.
