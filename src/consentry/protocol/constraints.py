@@ -95,25 +95,40 @@ def list_observers(contract: Contract) -> list[str]:
 def find_unreviewed_conditions(
     contract: Contract, added: Mapping[str, Conditions]
 ) -> dict[str, Conditions]:
-    """Return, by observer, its output conditions that the contract and the other approvers lack.
+    """Return, by observer, its output conditions that the contract and some owner lack.
 
-    `added` has the conditions of each approver's policy and officers.
+    `added` has the conditions of each approver's policy and officers. Those of an approver that is
+    no observer count for every owner. Another observer's do not, since both could add one test.
     """
+    if not (observers := list_observers(contract)):
+        return {}
+    shared = (conditions for name, conditions in added.items() if name not in observers)
+    common = reduce(Conditions.merge, shared, contract.conditions)
+    owners = filter(contract.get_fragments, contract.owners)
+    known = {common.merge(added.get(name, Conditions())) for name in owners}
     unreviewed = {}
-    for observer in filter(added.__contains__, list_observers(contract)):
-        others = (conditions for name, conditions in added.items() if name != observer)
-        known, own = reduce(Conditions.merge, others, contract.conditions), added[observer]
-        # A contract's size covers every table, so it cannot replace another owner's table limit.
-        size = own.min_group_size if observer == contract.requester else None
-        row_limit = own.max_result_rows
+    for observer in filter(added.__contains__, observers):
+        own = added[observer]
+        has_limit = all(is_implied(Conditions(own.max_result_rows), item) for item in known)
         missing = Conditions(
-            None if is_implied(Conditions(max_result_rows=row_limit), known) else row_limit,
-            None if is_implied(Conditions(min_group_size=size), known) else size,
-            post=tuple(statement for statement in own.post if statement not in known.post),
+            None if has_limit else own.max_result_rows,
+            _find_unreviewed_size(contract, added) if observer == contract.requester else None,
+            post=tuple(sql for sql in own.post if any(sql not in item.post for item in known)),
         )
         if missing != Conditions():
             unreviewed[observer] = missing
     return unreviewed
+
+
+def _find_unreviewed_size(contract: Contract, added: Mapping[str, Conditions]) -> int | None:
+    """Return the requester's `min_group_size`, unless the contract or another approver implies it.
+
+    A contract's size covers every table, so it cannot replace another owner's table limit.
+    """
+    others = (conditions for name, conditions in added.items() if name != contract.requester)
+    known = reduce(Conditions.merge, others, contract.conditions)
+    size = added[contract.requester].min_group_size
+    return None if is_implied(Conditions(min_group_size=size), known) else size
 
 
 def check_observer_conditions(contract: Contract, permits: Mapping[str, Permit]) -> None:

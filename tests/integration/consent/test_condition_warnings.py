@@ -137,6 +137,24 @@ def test_conditions_that_an_observer_adds_later_test_no_rows(
         assert (status.reason, status.member) == ("policy_violation", observer)
 
 
+@pytest.mark.parametrize("conditions", PROBES)
+def test_owner_reviews_the_equal_conditions_of_two_observers(
+    analyst, officer, apply_policy, conditions
+):
+    contract = create_query(ROWS_SQL, approvers=["bank_03"], **PARTITIONS)
+    apply_policy("bank_02", rules=[])
+    wait_for_review(officer, earlier := analyst.submit(contract))
+    for member in PARTITIONS["recipients"]:
+        apply_policy(member, rules=[RULE | {"conditions": conditions}])
+    officer.approve(earlier.contract_id)
+    assert_refused(earlier, "policy_violation")
+    apply_policy("bank_02", rules=[RULE])
+    assert get_decision(analyst, contract).action == "review"
+    wait_for_review(officer, run := analyst.submit(contract))
+    officer.approve(run.contract_id)
+    assert run.wait(TIMEOUT_SECONDS).state == ("ready" if conditions in PROBES[1::2] else "refused")
+
+
 def test_recipient_with_the_owners_conditions_needs_no_review(analyst, apply_policy):
     for member in ("bank_02", "bank_03"):
         apply_policy(member, rules=[RULE | {"conditions": create_post(19) | PROBES[3]}])

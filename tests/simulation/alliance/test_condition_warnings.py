@@ -116,6 +116,25 @@ def test_owner_reviews_the_conditions_of_another_recipient(monkeypatch):
         assert run_simulation(scenario()) == ("approved", True)
 
 
+async def release_under_equal_row_limits(members):
+    async with start_workload(0) as workload:
+        conditions = {"max_result_rows": ROW_LIMIT.max_result_rows}
+        for member in members:
+            await apply_policy(workload.world, member, 1, rules=[RULE | {"conditions": conditions}])
+        await submit_draft(workload, **PARTITIONS | {"recipients": (REQUESTER, *OWNERS)})
+        await asyncio.sleep(10)
+        return workload.world.counts["released batches"] > 0
+
+
+def test_equal_conditions_of_recipients_need_the_review_of_each_owner_without_them():
+    members = (REQUESTER, *OWNERS[1:])
+    assert run_simulation(release_under_equal_row_limits((REQUESTER, *OWNERS)))
+    assert not run_simulation(release_under_equal_row_limits(members))
+    edit = Edit("protocol.constraints:find_unreviewed_conditions", "= all(", "= any(")
+    with apply_mutation([edit]):
+        assert run_simulation(release_under_equal_row_limits(members))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no owner reviews a contract twice")
 def test_row_limit_of_a_recipients_officer_does_not_refuse_the_run():
     async def run_scenario():
