@@ -4,6 +4,7 @@ SQLAlchemy's type of an operand may differ from DuckDB's: every `/` is a DOUBLE 
 """
 
 from collections.abc import Iterator, Sequence
+from operator import floordiv  # SQLAlchemy 1.4 lacks it.
 from typing import Any
 
 from sqlalchemy import types
@@ -82,7 +83,7 @@ def is_narrow_decimal(expression: Any) -> bool:
     """Return whether `FLOOR(expression / n)`, a DOUBLE, is exact for every integer n."""
     if isinstance(expression, Grouping | Label):
         return is_narrow_decimal(expression.element)
-    if getattr(expression, "operator", None) is operators.floordiv:
+    if getattr(expression, "operator", None) is floordiv:
         return is_integer_literal(expression.right) and is_narrow_decimal(expression.left)
     type_ = get_storage_type(expression.type)
     return (
@@ -96,14 +97,14 @@ def is_narrow_decimal(expression: Any) -> bool:
 
 def count_floor_divisions(expression: Any) -> int:
     nodes = visitors.iterate(expression)
-    return sum(getattr(node, "operator", None) is operators.floordiv for node in nodes)
+    return sum(getattr(node, "operator", None) is floordiv for node in nodes)
 
 
 def is_integer_expression(expression: Any) -> bool:
     """Return whether DuckDB has an integer too, which `coalesce(integer, double)` is not."""
     if isinstance(expression, Grouping | Label):
         return is_integer_expression(expression.element)
-    if getattr(expression, "operator", None) is operators.floordiv:
+    if getattr(expression, "operator", None) is floordiv:
         operands = (expression.left, expression.right)
         operand_types = [get_storage_type(item.type) for item in operands]
         if all(isinstance(item, types.Integer) for item in operand_types):
@@ -187,7 +188,7 @@ def _may_be_float(expression: Any) -> bool:
         if (
             isinstance(node_type, types.Float)
             or getattr(node, "operator", None) is operators.truediv
-            or (getattr(node, "operator", None) is operators.floordiv and is_narrow_decimal(node))
+            or (getattr(node, "operator", None) is floordiv and is_narrow_decimal(node))
             or (isinstance(node, FunctionElement) and isinstance(node_type, types.NullType))
         ):
             return True

@@ -583,3 +583,9 @@ def test_floor_division_of_the_largest_ubigint_by_one_is_exact(connection, colum
 def test_polars_refuses_a_struct_with_an_interval_through_sqlalchemy(connection):
     with pytest.raises(dbapi.NotSupportedError, match="a column of type struct"):
         polars.read_database("SELECT {'n': to_days(1)} FROM alliance.numbers", connection)
+
+
+def test_cast_to_numeric_needs_no_floor_division_operator(connection, columns, monkeypatch):
+    """SQLAlchemy 1.4 has none."""
+    monkeypatch.delattr(sqlalchemy.sql.operators, "floordiv", raising=False)
+    assert "DECIMAL" in str(cast(columns.rate, Numeric).compile(connection))
