@@ -24,6 +24,7 @@ from consentry.consent.scopes import get_review_prefix
 from consentry.ledger.interface import CLOSED_PREFIX, Ledger, Record
 from consentry.model.encoding import decode
 from consentry.model.errors import (
+    ConsentryError,
     OverloadedError,
     PermissionDeniedError,
     RefusalReason,
@@ -78,6 +79,14 @@ class ReserveRunningSlot(Request[bool], frozen=True):
     permit_key: str
     attempt: Attempt
     limit: int
+
+
+class ReleaseRunningSlot(Request[None], frozen=True):
+    """To the quota node: the ledger has refused the permit `permit_key`."""
+
+    tag = "ReleaseRunningSlot"
+    is_internal: ClassVar[bool] = True
+    permit_key: str
 
 
 class ReserveStream(Request[Verdict], frozen=True):
@@ -182,6 +191,7 @@ class Quotas:
     def start(self) -> None:
         self._resources.transport.register(ReserveAdmission, self._handle_admission_reservation)
         self._resources.transport.register(ReserveRunningSlot, self._handle_slot_reservation)
+        self._resources.transport.register(ReleaseRunningSlot, self._handle_slot_release)
         self._resources.transport.register(ReserveStream, self._handle_stream_reservation)
 
     async def admit_run(
@@ -315,6 +325,13 @@ class Quotas:
             await self.wait_for_other_permits()
             raise RunningQuotaError(f"{requester} is at its quota of max_running")
 
+    async def release_running_slot(self, permit_key: str, attempt: Attempt) -> None:
+        """Undo `reserve_running_slot` after a refused append. The sweep repairs a failure."""
+        self._permits.discard_unstored_permit(permit_key)
+        if attempt.kind == "execution" and self.limits_running_count(get_requester(attempt.run_id)):
+            with suppress(ConsentryError):
+                await call_quota_node(self._resources, ReleaseRunningSlot(permit_key))
+
     async def reserve_stream(
         self, contract: Contract, run_id: str, stream_id: str, byte_count: float, bytes_max: float
     ) -> None:
@@ -354,6 +371,9 @@ class Quotas:
         if not self._permits.is_closed(request.permit_key):
             self._permits.add_permit(request.permit_key, request.attempt)
         return True
+
+    def _handle_slot_release(self, peer: Peer, request: ReleaseRunningSlot) -> None:
+        self._permits.discard_unstored_permit(request.permit_key)
 
     async def _handle_stream_reservation(self, peer: Peer, request: ReserveStream) -> Verdict:
         verify_replica_writable(self._resources)

@@ -137,6 +137,7 @@ class Driver:
         self._stall = ExecutionReply()  # The reply to the last attempt
         self._stored_at = -math.inf
         self._called_escrows: dict[str, None] = {}
+        self._has_skipped_escrows = False  # All were unreachable at an attempt
         self._delegated_approvers: Sequence[str] = ()  # Those that an escrow is asking
         self._declined_escrows: dict[str, RefusedError] = {}
         self._retries = RetryPolicy()
@@ -170,7 +171,8 @@ class Driver:
         reasons = self.progress.waiting_for
         if self._calling_nodes or not {"approval", "queue"}.issuperset(reasons.values()):
             return reasons
-        if self._entry is not None and (self.has_called_escrow or "queue" in reasons.values()):
+        has_attempted = self.has_called_escrow or self._has_skipped_escrows
+        if self._entry is not None and (has_attempted or "queue" in reasons.values()):
             with suppress(RefusedError):
                 escrows = self._list_escrows(self._entry)
                 if all(map(self._router.escrow_outages.has_outage, escrows)):
@@ -465,6 +467,7 @@ class Driver:
         progress, outages = self.progress, self._router.escrow_outages
         escrows = self._list_escrows(entry)
         if all(map(outages.is_unreachable, escrows)):  # A call would hold the run's queue slot.
+            self._has_skipped_escrows = True
             for escrow in escrows:
                 outages.record_outage(escrow)
             if delegation is None:

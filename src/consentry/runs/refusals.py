@@ -56,7 +56,9 @@ async def add_later_refusals(
                 )
                 results.setdefault(node.member, {})[index] = result
     requests = {
-        member: PreviewDeliveries(tuple(items.values()), is_final)
+        member: PreviewDeliveries(
+            tuple(items.values()), is_final, tuple(reports[index].status.run_id for index in items)
+        )
         for member, items in results.items()
     }
     escrow_requests = {escrow: FindEvictions(tuple(items)) for escrow, items in stored.items()}

@@ -7,12 +7,13 @@ from dataclasses import replace
 import pytest
 from msgspec import structs
 
+from consentry.consent.messages import RequestApproval
 from consentry.escrow.messages import ExecuteRun, ProbeEscrow
 from consentry.runs import coordination
 from tests.simulation.alliance.test_escrow_work import finish_run
 from tests.simulation.alliance.test_limits import submit_burst
 from tests.support.simulator.alliance.engine import FakeWorkspace
-from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.scenarios import delay_requests, start_workload
 from tests.support.simulator.alliance.users import ANALYST, Analyst
 from tests.support.simulator.alliance.workload import ESCROW, INITIAL_POLICY, OWNERS, REQUESTER
 from tests.support.simulator.runner import run_simulation
@@ -110,6 +111,25 @@ def test_statuses_of_a_backlog_name_the_escrow_only_during_its_outage(
                 await end_fault(workload, ESCROW, fault)
                 await asyncio.sleep(15)
                 assert {ESCROW: "outage"} not in await list_wait_reasons(analysts)
+
+    run_simulation(run_scenario())
+
+
+def test_run_that_skips_an_unreachable_escrow_names_it_during_a_retry():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await finish_run(workload)
+            start_fault(workload, ESCROW, "pause")
+            await submit_runs(workload, 1)
+            await asyncio.sleep(10)
+            analysts = await submit_runs(workload, 1)
+            await asyncio.sleep(5)
+            delay_requests(workload, RequestApproval, seconds=1.0)
+            for _ in range(200):
+                await asyncio.sleep(0.4)
+                assert await list_wait_reasons(analysts) == [{ESCROW: "outage"}]
+            delay_requests(workload)
+            await end_fault(workload, ESCROW, "pause")
 
     run_simulation(run_scenario())
 

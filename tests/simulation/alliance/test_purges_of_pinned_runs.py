@@ -94,6 +94,25 @@ def test_outcome_has_the_snapshot_after_the_last_purge(purge_count):
     assert snapshots == {TABLES[0]: expected_id}
 
 
+@pytest.mark.parametrize("replicated_members", [(), (OWNER,)])
+def test_permit_that_a_purge_refuses_occupies_no_running_slot(replicated_members):
+    async def run_scenario():
+        async with start_workload(0, replicated_members) as workload:
+            await apply_quota(workload, OWNER, max_running=1)
+            delay_requests(workload, ExecuteRun, seconds=10.0)
+            analyst = await submit_draft(workload)
+            await asyncio.sleep(5)
+            await workload.purge_table(OWNER, TABLES[0])
+            await asyncio.sleep(6)  # The first attempt has failed, and the second is delayed.
+            delay_requests(workload)
+            other = await submit_draft(workload, tables=TABLES[1:2])
+            await other.refresh_status(1.0)
+            assert other.status.state == "ready", other.status.wait_reasons
+            assert (await wait_for_outcome(workload, analyst)).state == "ready"
+
+    run_simulation(run_scenario())
+
+
 def test_member_with_a_node_of_0_6_0_keeps_the_purged_pin(monkeypatch):
     async def run_scenario():
         async with start_workload(0) as workload:

@@ -76,7 +76,7 @@ EXEMPT_REQUESTS = {
         ListChanges ListSavingRuns Ping PrestartForkServer ProbeHolder ReadBlobChunk ReadClock
         ReadMemberTime RenewLease RenewSession ReportApprovals ReportAttempts ReportWait
         ReserveAdmission ReserveRunningSlot ReserveStorage ReserveStream RunTask ShareCheckpoint
-        StopRelease StoreBlob
+        ReleaseRunningSlot StopRelease StoreBlob
     """,
     "reads the records of the contracts, runs or attempts that it names": """
         CheckReceipts CheckRowLimits CompareSnapshots ConfirmOutcome CreateRequestKey

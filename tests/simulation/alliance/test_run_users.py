@@ -2,19 +2,21 @@
 
 import asyncio
 import contextlib
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
 from consentry.consent.messages import RequestApproval
 from consentry.contracts.standing import create_child
-from consentry.model.errors import ConsentryError
+from consentry.model.errors import ConsentryError, RefusedError
+from consentry.wire.attachments import AttachmentDraft
 from consentry.wire.contract import ScheduleDraft
 from consentry.wire.parameter_limits import ParameterLimits
 from tests.simulation.alliance.test_conditions import RULE, apply_policy
 from tests.support.simulator.alliance.clients import call_any_node
 from tests.support.simulator.alliance.scenarios import start_workload
-from tests.support.simulator.alliance.users import ANALYST
+from tests.support.simulator.alliance.users import ANALYST, Analyst
 from tests.support.simulator.alliance.workload import OWNERS, REQUESTER
 from tests.support.simulator.loop import Violation
 from tests.support.simulator.mutation import Edit, apply_mutation
@@ -83,6 +85,53 @@ def test_rules_see_the_user_of_a_further_run():
     edit = Edit("consent.approval.run_users:_find_refusal_cause", "not proposers.is_approved", "1")
     with apply_mutation([edit]):
         assert run_simulation(start_run_as_rejected_user())
+
+
+async def reject_user_of_attached_run(depth):
+    """Return whether a result that derives from the run of a rejected user is delivered."""
+    async with start_workload(0) as workload:
+        world, intern = workload.world, replace(ANALYST, name="intern")
+        [services] = (machine.services for machine in world.list_machines(REQUESTER))
+
+        def call_gateway(operation):
+            return call_any_node(world, REQUESTER, lambda _: operation(), 4)
+
+        draft = workload.create_draft(recipients=(REQUESTER,), max_runs=2)
+        contract_id = (await workload.run_analysis(draft)).status.contract_id
+        status = await call_gateway(lambda: services.gateway.start_run(intern, contract_id, "key"))
+        run_ids = [status.run_id]
+        await asyncio.sleep(10)
+        for _ in range(depth):
+            draft = replace(
+                workload.create_draft(attachments={"earlier": AttachmentDraft(run_id=run_ids[-1])}),
+                sql="SELECT * FROM alliance.transactions, attached.earlier LIMIT 3",
+            )
+            analyst = Analyst(world, REQUESTER)
+            await analyst.submit(draft)
+            await asyncio.sleep(10)
+            run_ids.append(analyst.status.run_id)
+
+        async def list_states():
+            calls = (partial(services.gateway.get_current_status, ANALYST, item) for item in run_ids)
+            return {(await call_gateway(call)).current_state for call in calls}
+
+        assert await list_states() == {"ready"}
+        rule = {"name": "interns", "when": 'contract.requester_user == "intern"'}
+        await apply_policy(world, OWNERS[0], 1, rules=[rule | {"action": "reject"}, RULE])
+        assert await list_states() == {"policy_violation"}
+        try:
+            await call_gateway(lambda: services.deliveries.fetch_schema(ANALYST, run_ids[-1]))
+        except RefusedError:
+            return False
+        return True
+
+
+@pytest.mark.parametrize("depth", [1, 2])
+def test_rules_see_the_user_of_an_attached_run(depth):
+    assert not run_simulation(reject_user_of_attached_run(depth))
+    target = "consent.permits.issuer:._find_origins"
+    with apply_mutation([Edit(target, "if entry.contract.attached_runs", "if False")]):
+        assert run_simulation(reject_user_of_attached_run(depth))
 
 
 def test_only_a_recipient_starts_a_run_under_another_name():

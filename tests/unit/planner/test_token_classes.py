@@ -179,6 +179,8 @@ def test_equality_gives_the_clear_result(alliance, integer_alliance, sql):
         (f"SELECT id FROM {PAYMENTS} WHERE src IN (^'~id3', '~id4')", "as a parameter"),
         (f"SELECT id FROM {PAYMENTS} WHERE left(src, 2) = ^'~i'", "as a parameter"),
         (f"SELECT id FROM {PAYMENTS} WHERE src = left(^'~id3', 4)", "as a parameter"),
+        (f"SELECT id FROM {PAYMENTS} WHERE src = rpad($one, 4, ^'~id3')", "as a parameter"),
+        (f"SELECT id FROM {PAYMENTS} WHERE replace($one, 'x', ^'~id3') = src", "as a parameter"),
         (f"SELECT id FROM {PAYMENTS} WHERE ascii(src) = ^126", "as a parameter"),
         (f"SELECT coalesce(src, ^'none') FROM {PAYMENTS}", "as a parameter"),
         (f"SELECT ^src FROM {PAYMENTS} UNION SELECT _owner FROM {PAYMENTS}", "has in clear"),

@@ -1,9 +1,11 @@
 """Records who has started a further run of an ordinary contract, and applies the rules to them."""
 
+from collections.abc import Iterable, Mapping
+
 from msgspec.structs import replace
 
 from consentry.consent.approval.renewals import Renewals
-from consentry.consent.contracts import SignedContract
+from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.resources.ledger import LedgerResources
 from consentry.contracts.validation import USER
 from consentry.ledger.interface import CLOSED_PREFIX
@@ -45,10 +47,13 @@ async def check_run_user(
     entry: SignedContract,
     run_id: str,
     approval: DecisionRecord,
+    *,
+    is_final: bool = True,
 ) -> None:
     """P1: raise `RefusedError` unless the policy treats the run's user as it treats the proposer.
 
     Permits and revocations know only the contract's approval, so the run can have no other terms.
+    A refusal is recorded only if `is_final`.
     """
     contract, key = entry.contract, get_run_user_key(entry.contract_id, run_id)
     records = await resources.ledger.read([key, CLOSED_PREFIX + key])
@@ -58,9 +63,38 @@ async def check_run_user(
             return
         # P4: a refusal is final, even if the policy is restored.
         closure = resources.create_closure(key, f"a run by {contract.requester}/{user}: {cause}")
-        await resources.ledger.append([closure])
+        if is_final:
+            await resources.ledger.append([closure])
     message = f"{resources.member} refused {decode(closure.value, str)}"
     raise RefusedError(RefusalReason.POLICY_VIOLATION, resources.member, message)
+
+
+async def check_lineage_users(
+    resources: LedgerResources,
+    contracts: Contracts,
+    renewals: Renewals,
+    approvals: Mapping[str, DecisionRecord],
+    runs: Iterable[tuple[str, str]] = (),
+    *,
+    is_final: bool = True,
+) -> None:
+    """Apply `check_run_user` to `runs`, and to each run that a contract of `approvals` attaches.
+
+    `runs` has contract ids and run ids. Unless `is_final`, only the local replica names users.
+    """
+    entries = {contract_id: await contracts.get_contract(contract_id) for contract_id in approvals}
+    attached = (item for entry in entries.values() for item in entry.contract.attached_runs)
+    for contract_id, run_id in [*runs, *((item.contract_id, item.run_id) for item in attached)]:
+        if (entry := entries.get(contract_id)) is None:
+            continue
+        contract, key = entry.contract, get_run_user_key(contract_id, run_id)
+        if contract.standing or not has_colleagues(
+            contract.requester, contract.requester_user, contract.recipients
+        ):
+            continue
+        if await resources.find_record(key) if is_final else resources.ledger.get_local(key):
+            approval = approvals[contract_id]
+            await check_run_user(resources, renewals, entry, run_id, approval, is_final=is_final)
 
 
 async def _find_refusal_cause(

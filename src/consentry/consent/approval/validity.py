@@ -22,6 +22,7 @@ from consentry.consent.approval.dependencies import (
 )
 from consentry.consent.approval.policies import Policies, PolicyVersion
 from consentry.consent.approval.renewals import Renewals, describe_missing_officers
+from consentry.consent.approval.run_users import check_lineage_users
 from consentry.consent.contracts import Contracts, is_contract_id
 from consentry.consent.resources.ledger import LedgerResources
 from consentry.consent.resources.peers import PeerResources
@@ -61,6 +62,7 @@ class PreviewDeliveries(Request[dict[int, DeliveryPreview]], frozen=True):
     results: Annotated[tuple[tuple[str, tuple[str, ...], str], ...], Meta(max_length=PAGE_SIZE_MAX)]
     # Record each renewal, as a request for a permit would, so that every refusal is final (P4).
     is_final: bool = False
+    run_ids: Annotated[tuple[str, ...], Meta(max_length=PAGE_SIZE_MAX)] = ()  # Of `results`
 
     def get_concurrency_limit(self) -> ConcurrencyLimit | None:
         """Listings of runs must not displace the status or the fetch of a single run."""
@@ -295,6 +297,11 @@ class Validity:
                     check_approved(member, renewal)
                     check_escrow(member, renewal, escrow)
                     conditions = conditions.merge(replace(renewal.conditions, pre=()))
+                runs = [(result_contract_id, item) for item in request.run_ids[index : index + 1]]
+                is_provisional = not (is_final := request.is_final)
+                await check_lineage_users(
+                    resources, self._contracts, self._renewals, lineage, runs, is_final=is_final
+                )
             except RefusedError as error:
                 is_revoked = error.reason is RefusalReason.REVOKED and not is_provisional
                 previews[index] = DeliveryPreview(error.to_info(), is_provisional=is_provisional)

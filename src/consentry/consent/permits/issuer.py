@@ -9,7 +9,7 @@ from consentry.consent.approval.dependencies import list_approval_dependencies, 
 from consentry.consent.approval.pins import find_pin, is_replaceable
 from consentry.consent.approval.policies import Policies, PolicyVersion
 from consentry.consent.approval.renewals import Renewals
-from consentry.consent.approval.run_users import check_run_user
+from consentry.consent.approval.run_users import check_lineage_users, check_run_user
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.messages import PermitGrant, RequestPermit, ReturnPermits
 from consentry.consent.permits.open_permits import PERMIT_GROUP, OpenPermitIndex, get_permit_key
@@ -128,7 +128,7 @@ class Permits:
             state = IssuerState(
                 decision=decision,
                 epoch=resources.hold.epoch,
-                origins=await self._find_origins(entry, attempt, policy.version),
+                origins=await self._find_origins(entry, decision, attempt, policy.version),
                 now=resources.environment.get_time(),
                 pin=pin,
                 plan_id=plan.plan_id if plan else "",
@@ -160,7 +160,9 @@ class Permits:
                 write = self._start_append(entry, guarded)
             if not (refusals := await write.refusals):
                 break
-            if CLOSED_PREFIX + get_permit_key(permit.attempt_id, permit.variant) in refusals:
+            key = get_permit_key(permit.attempt_id, permit.variant)
+            await self._quotas.release_running_slot(key, attempt)
+            if CLOSED_PREFIX + key in refusals:
                 raise UnavailableError(f"the permit for {permit.attempt_id} is closed")
             if get_next_roster_key(resources.environment.roster) in refusals:
                 raise UnavailableError(f"the roster of {resources.environment.node} is outdated")
@@ -246,7 +248,7 @@ class Permits:
         return decode(record.value, Outcome) if record else None
 
     async def _find_origins(
-        self, entry: SignedContract, attempt: Attempt, policy_version: int
+        self, entry: SignedContract, approval: DecisionRecord, attempt: Attempt, policy_version: int
     ) -> dict[str, OriginApproval]:
         """Return the attempt's origins that this member approved. It cannot resolve the others."""
         resources = self._resources
@@ -255,7 +257,7 @@ class Permits:
         required_ids = await list_approval_dependencies(
             resources, entry.contract_id, entry.contract
         )
-        origins = {}
+        origins, approvals = {}, {entry.contract_id: approval}
         for origin_id, contract_id in contract_ids.items():
             origin, decision = await self._contracts.get_contract(contract_id), None
             # The escrow can recompute a step. Any other refusal is reported, so it is recorded.
@@ -264,5 +266,8 @@ class Permits:
                 decision = await self._renewals.get_current_approval(
                     origin, policy_version, is_optional=is_optional
                 )
+                approvals[contract_id] = decision
             origins[origin_id] = OriginApproval(origin.contract, decision)
+        if entry.contract.attached_runs:
+            await check_lineage_users(resources, self._contracts, self._renewals, approvals)
         return origins

@@ -69,6 +69,11 @@ class OpenPermitIndex:
             self._entries[key] = _Entry(OpenPermit(key, attempt), asyncio.get_running_loop().time())
             self._keys_by_run.setdefault((attempt.run_id, attempt.holder), set()).add(key)
 
+    def discard_unstored_permit(self, key: str) -> None:
+        """Stop counting a permit whose append was refused. A concurrent one adds it again."""
+        if (entry := self._entries.get(key)) is not None and not entry.is_stored:
+            self._remove_permit(key)
+
     def get_permit(self, record: Record) -> OpenPermit:
         """Like `decode_permit`. A key contains the digest of its attempt, so an entry suffices."""
         entry = self._entries.get(record.key)

@@ -54,6 +54,7 @@ _FUNCTIONS_WITH_OPTIONS = frozenset(
     """left right substr substring array_slice array_extract lpad rpad trim ltrim rtrim
     replace""".split()  # noqa: SIM905
 )
+_INSERTED_TEXT_INDEX = 2  # Of that argument of `lpad`, `rpad` and `replace`
 _DEFAULT_INDEX = 2  # Of that argument of `lag` and `lead`
 # Clauses, mostly those by which the planner measures groups. These count their last operand,
 _COUNTING_TEMPLATES = (
@@ -272,15 +273,20 @@ def _keeps_text(source_type: str, target_type: str) -> bool:
 
 def _iter_operands(expression: Expression) -> Iterator[Expression]:
     """Yield the columns, parameters and literals, without the literal options of text functions."""
+    if column := find_normalized_column(expression):
+        yield column
+        return
     if not expression.children:
         yield expression
     has_options = expression.kind == "function" and expression.name in _FUNCTIONS_WITH_OPTIONS
     for index, child in enumerate(expression.children):
-        if not (has_options and index > 0 and _is_literal(child)):
+        if not (has_options and index > 0 and _is_option(child, index)):
             yield from _iter_operands(child)
 
 
-def _is_literal(expression: Expression) -> bool:
-    if expression.kind == "cast":
-        return _is_literal(expression.children[0])
-    return expression.kind == "constant"
+def _is_option(argument: Expression, index: int) -> bool:
+    """Inserted text becomes part of the compared value, so only one character is an option."""
+    is_inserted = index == _INSERTED_TEXT_INDEX and argument.type == "VARCHAR"
+    while argument.kind == "cast":
+        argument = argument.children[0]
+    return argument.kind == "constant" and not (is_inserted and len(argument.name.strip("'")) > 1)
