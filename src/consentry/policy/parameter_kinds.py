@@ -4,12 +4,19 @@
 for a large one. A kind is a SQL type without its width.
 """
 
-from consentry.contracts.parameters import get_python_value
+import datetime
+from collections.abc import Mapping
+from decimal import Decimal
+from typing import Any
+
+from consentry.contracts.parameters import create_parameters, get_python_value
 from consentry.ir.expressions import NULL_TYPE
 from consentry.ir.plan import Parameter, PlanRequest
 from consentry.policy.parameter_uses import is_only_compared, may_copy_type, may_divide_integers
+from consentry.wire.contract import Contract
 from consentry.wire.parameter_limits import ParameterLimits
 
+_NUMBER_KINDS = ("INTEGER", "DECIMAL", "DOUBLE")
 _EXACT_FLOAT_LIMIT = 2**53  # From here on, several integers equal one float.
 
 
@@ -36,6 +43,32 @@ def keeps_limit_kind(
     if limits.has_integer_kind and _get_kind(parameter) in ("DECIMAL", "DOUBLE"):
         return _is_kind_irrelevant(computation, parameter)
     return not _has_inexact_float(parameter)
+
+
+def convert_run_values(parent: Contract, values: Mapping[str, Any]) -> dict[str, Any]:
+    """Convert those of `values` that `keeps_default_kind` would refuse, such as 2 for 2.0."""
+    limits = parent.standing.run_parameters if parent.standing else {}
+    defaults = {item.name: item for item in parent.parameters}
+    return dict(values) | {
+        item.name: convert_to_default_kind(get_python_value(item), defaults[item.name])
+        for item in create_parameters(values)
+        if not keeps_default_kind(parent.computation, item, defaults[item.name], limits[item.name])
+    }
+
+
+def convert_to_default_kind(value: Any, default: Parameter) -> Any:
+    """Return `value` in the kind of `default`, with each item converted only if that is exact."""
+    if isinstance(value, list):
+        return [convert_to_default_kind(item, default) for item in value]
+    kind = _get_kind(default)
+    if type(value) is datetime.date and kind == "TIMESTAMP":
+        return datetime.datetime.combine(value, datetime.time())
+    if type(value) not in (int, float, Decimal) or kind not in _NUMBER_KINDS:
+        return value
+    if abs(number := Decimal(str(value))) >= _EXACT_FLOAT_LIMIT and isinstance(value, float):
+        return value
+    converted = {"INTEGER": int, "DECIMAL": Decimal, "DOUBLE": float}[kind](number)
+    return converted if Decimal(str(converted)) == number else value
 
 
 def _is_kind_irrelevant(computation: PlanRequest, parameter: Parameter) -> bool:

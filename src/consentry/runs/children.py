@@ -18,6 +18,7 @@ from consentry.model.conversion import suggest_name
 from consentry.model.encoding import decode
 from consentry.model.errors import InvalidContractError
 from consentry.policy.children import verify_child
+from consentry.policy.parameter_kinds import convert_run_values
 from consentry.policy.retyped_flows import has_retyped_flows
 from consentry.protocol.containment import find_excess
 from consentry.wire.contract import Contract
@@ -80,6 +81,7 @@ async def draft_requested_child(
             f"{suggest_name(unknown[0], names)}"
         )
     values = {names[name.lower()]: value for name, value in values.items()}
+    values = convert_run_values(parent.contract, values)
     child = draft_child(resources, contracts, parent, values, None, user)
     await _check_schedule_stop(resources, parent.contract_id, child.contract)
     plan, checks = await contracts.plans.plan_draft(child.contract.computation)

@@ -129,7 +129,7 @@ async def reject_user_of_attached_run(depth):
 @pytest.mark.parametrize("depth", [1, 2])
 def test_rules_see_the_user_of_an_attached_run(depth):
     assert not run_simulation(reject_user_of_attached_run(depth))
-    target = "consent.permits.issuer:._find_origins"
+    target = "consent.permits.issuer:Permits._find_origins"
     with apply_mutation([Edit(target, "if entry.contract.attached_runs", "if False")]):
         assert run_simulation(reject_user_of_attached_run(depth))
 

@@ -70,7 +70,8 @@ async def divide_by_value(number):
 
 
 def test_float_does_not_replace_an_approved_integer():
-    assert run_simulation(divide_by_value(2)) == "ready"
+    for number in (2, 2.0):  # The gateway converts a whole float.
+        assert run_simulation(divide_by_value(number)) == "ready"
     with pytest.raises(InvalidContractError, match="type DOUBLE"):
         run_simulation(divide_by_value(2.5))
     edit = Edit("policy.children:verify_child", "if not keeps_default", "if 0 and keeps_default")

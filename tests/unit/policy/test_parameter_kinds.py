@@ -14,6 +14,7 @@ from consentry.policy.children import verify_child
 from consentry.policy.document import parse_policy
 from consentry.policy.evaluation import evaluate_contract
 from consentry.policy.loosening import list_loosenings
+from consentry.policy.parameter_kinds import convert_to_default_kind
 from consentry.wire.contract import StandingTerms
 from consentry.wire.parameter_limits import ParameterLimits, normalize_limits
 from tests.support.policies import CREATED_AT, create_contract
@@ -119,3 +120,22 @@ def test_float_limit_in_place_of_an_integer_is_a_loosening():
     strict, loose = (create_policy(create_contract(), {"min": bound}) for bound in (1000, 1000.0))
     assert list_loosenings(strict, loose)
     assert not list_loosenings(loose, strict)
+
+
+@pytest.mark.parametrize(
+    ("default", "value", "expected"),
+    [
+        (1, 1000.0, 1000),
+        ([1], [Decimal("2.0"), None], [2, None]),
+        (1, 0.5, 0.5),
+        (1, float(CARD), float(CARD)),
+        (1, True, True),
+        (0.5, 2, 2.0),
+        (0.5, CARD + 1, CARD + 1),
+        (Decimal("0.5"), 0.1, Decimal("0.1")),
+        (MIDNIGHT, DAY, MIDNIGHT),
+    ],
+)
+def test_value_is_converted_only_if_that_is_exact(default, value, expected):
+    (parameter,) = create_parameters({"p": default})
+    assert repr(convert_to_default_kind(value, parameter)) == repr(expected)

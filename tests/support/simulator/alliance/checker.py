@@ -44,7 +44,7 @@ class Checker:
         self._signing_times = {}  # By contract id
         self._pins = {}  # (contract id, run id, approver) -> snapshots
         self.purged_snapshots = set()  # (owner, snapshot id), from the start of its purge
-        self._released_pins = set()  # The keys of `_pins` under which rows or estimates have left
+        self._released_pins = set()  # The keys of `_pins` under which anything has left
         self._attempts = {}  # Attempt id -> (attempt, step and time of its first permit request)
         self._issuers = defaultdict(set)  # By attempt id
         self.has_foreign_reference = False  # Some transaction names another owner's account
@@ -210,6 +210,7 @@ class Checker:
             start_step = self._check_permits(attempt, caller, flow)
             self._check_approved(attempt.contract_id, caller.member, start_step, flow)
             self._check_logged(callee.member, attempt.attempt_id, flow)
+            self._released_pins.add((attempt.contract_id, attempt.run_id, callee.member))
 
     def _observe_outcome_departure(self, caller, callee, request, response):
         if isinstance(response, PreconditionOutcome):
@@ -227,6 +228,7 @@ class Checker:
         self._require(not is_aggregate, "P1", f"{flow} despite a min_group_size")
         for _ in request.snapshots:
             self._check_logged(callee.member, attempt.attempt_id, flow)
+            self._released_pins.add((attempt.contract_id, attempt.run_id, callee.member))
 
     def _observe_comparison_departure(self, caller, callee, request, response):
         if not isinstance(response, SnapshotComparison):
