@@ -9,4 +9,4 @@
   A user whom another rule approves, or one with more conditions, must submit a contract of their own.
 - **Test:** `tests/integration/consent/test_standing_contracts.py`, `tests/simulation/alliance/test_run_users.py`
 - **Rejected:** A child contract: release 0.6.0 refuses one without standing terms. A renewal under the user's name: its conditions would bind the proposer's results too.
-- **Remains:** A node of release 0.6.0 knows only the proposer. A policy's preview and a run's status do not show the refusal before a fetch.
+- **Remains:** A node of release 0.6.0 knows only the proposer. A policy's preview does not show the refusal.

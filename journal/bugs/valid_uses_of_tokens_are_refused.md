@@ -8,3 +8,5 @@
 - **Cost:** One binding of the postconditions at the escrow, for a result with tokens. An escrow of release 0.6.0 still refuses both.
 - **Test:** `tests/unit/planner/test_token_classes.py`, `tests/unit/planner/test_refusals.py`, `tests/integration/analyses/test_tokenized_columns.py`
 - **Rejected:** Hiding the tokenized columns from the statement: `SELECT DISTINCT *` would then silently test other rows.
+- **Regression:** A model-run test of consent sent an identifier to the escrow as the option in `iban = rpad($empty, 7, 'NL01...')`. Text that `lpad`, `rpad` or `replace` inserts is now an option only if it has
+  one character, or belongs to the normalization of a column, as in 0.6.0. `test_other_use_is_refused_with_its_position` has both forms.

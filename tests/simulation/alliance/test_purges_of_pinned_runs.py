@@ -16,6 +16,7 @@ from consentry.wire.consent import Approval
 from consentry.wire.contract import ScheduleDraft
 from consentry.wire.runs import Outcome, get_outcome_key
 from consentry.wire.signing import Signed
+from tests.simulation.alliance.test_preconditions import CONDITIONS, set_row_counts
 from tests.support.simulator.alliance.clients import call_any_node
 from tests.support.simulator.alliance.data import TABLES
 from tests.support.simulator.alliance.engine import FakeWorkspace
@@ -27,7 +28,7 @@ from tests.support.simulator.alliance.quota_scenarios import (
 )
 from tests.support.simulator.alliance.quotas import apply_quota
 from tests.support.simulator.alliance.scenarios import delay_requests, start_workload
-from tests.support.simulator.alliance.users import ANALYST
+from tests.support.simulator.alliance.users import ANALYST, Analyst
 from tests.support.simulator.alliance.workload import OWNERS, REQUESTER
 from tests.support.simulator.mutation import Edit, apply_mutation
 from tests.support.simulator.runner import run_simulation
@@ -137,6 +138,27 @@ def test_run_that_has_released_rows_is_not_pinned_again():
 
     run_simulation(run_scenario())
     edit = Edit("consent.approval.pins:is_replaceable", "not is_used", "True")
+    with apply_mutation([edit]), pytest.raises(AssertionError, match="pinned two snapshot sets"):
+        run_simulation(run_scenario())
+
+
+def test_run_that_has_released_only_a_preconditions_outcome_is_not_pinned_again():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            set_row_counts(workload, (0, 0))
+            draft = workload.create_draft(owners=(OWNER,), conditions=CONDITIONS)
+            analyst = Analyst(workload.world, REQUESTER)
+            await analyst.submit(draft)
+            await asyncio.sleep(10)
+            await workload.purge_table(OWNER, TABLES[0])
+            await asyncio.sleep(10)
+            [machine] = workload.world.list_machines(REQUESTER)
+            signed = get_signed_contract(machine, analyst.status.contract_id)
+            request = RequestApproval(signed, analyst.status.run_id, 0)
+            await machine.process.create_task(call_member(machine.transport, OWNER, request))
+
+    run_simulation(run_scenario())
+    edit = Edit("consent.approval.pins:_read_usage", 'startswith("release/")', 'startswith(" ")')
     with apply_mutation([edit]), pytest.raises(AssertionError, match="pinned two snapshot sets"):
         run_simulation(run_scenario())
 
