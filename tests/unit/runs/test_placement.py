@@ -25,14 +25,14 @@ ESCROWS = ["first", "second", "third", "fourth"]
 def test_driver_probes_until_a_machine_has_spare_cpu_time(monkeypatch, levels, chosen_index):
     probed = []
 
-    async def probe_escrow(resources, escrow, probe):
+    async def probe_escrow(resources, outages, escrow, probe):
         probed.append(escrow)
         return Offer(levels[len(probed) - 1], 0)
 
     monkeypatch.setattr(placement, "_probe_escrow", probe_escrow)
     entry = SimpleNamespace(contract_id="id", contract=SimpleNamespace(approvers=(), reuse=None))
     chosen = asyncio.run(
-        placement.place_run(None, EscrowLevels(), entry, ESCROWS, "bank_01.run", False)
+        placement.place_run(None, EscrowLevels(), None, entry, ESCROWS, "bank_01.run", False)
     )
     assert probed[0] == "first"
     assert len(set(probed)) == len(levels)
