@@ -112,7 +112,7 @@ async def reject_user_of_attached_run(depth):
             run_ids.append(analyst.status.run_id)
 
         async def list_states():
-            calls = (partial(services.gateway.get_current_status, ANALYST, item) for item in run_ids)
+            calls = (partial(services.gateway.get_current_status, ANALYST, i) for i in run_ids)
             return {(await call_gateway(call)).current_state for call in calls}
 
         assert await list_states() == {"ready"}
