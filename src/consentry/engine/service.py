@@ -184,6 +184,11 @@ class WorkerEngine:
         result_type = list[tuple[str | None, str]]
         return list(await self._plan("find_filtered_tables", (request,), result_type))
 
+    async def find_parameter_conversions(self, request: PlanRequest) -> dict[str, list[str]]:
+        return dict(
+            await self._plan("find_parameter_conversions", (request,), dict[str, list[str]])
+        )
+
     async def check_preconditions(self, expressions: tuple[str, ...], tables: list[str]) -> None:
         if expressions:
             await self._plan("check_preconditions", (expressions, tables), None, _PRECONDITIONS)

@@ -17,6 +17,7 @@ from consentry.planner.frontend.attached_numbers import check_attached_numbers
 from consentry.planner.frontend.binding import check_bound_values, report_sql_errors
 from consentry.planner.frontend.constants import check_literals, run_checks
 from consentry.planner.frontend.name_bindings import find_variable_binding
+from consentry.planner.frontend.parameter_conversions import find_parameter_conversions
 from consentry.planner.frontend.postconditions import check_postconditions
 from consentry.planner.frontend.requests import analyze_request
 from consentry.planner.frontend.sentinels import find_rejected_sentinels, list_constants
@@ -37,6 +38,7 @@ __all__ = [
     "find_draft_checks",
     "find_filtered_tables",
     "find_hash_keys",
+    "find_parameter_conversions",
     "find_tables",
     "find_variable_binding",
     "plan_shape",

@@ -91,6 +91,8 @@ def _infer_call(node: Node, operands: list[Operand], comparisons: _Comparisons) 
             return _BOOLEAN
         case "_?_:_", _:
             return _unite_operands(operands[1:])
+        case "size", (Node("identifier", "contract.parameters"),):  # It reads no value.
+            return _NUMBER
         case "size", _:
             comparisons.append((united.parameters, _TEXT))
             return _NUMBER

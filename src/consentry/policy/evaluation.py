@@ -4,6 +4,7 @@ from collections.abc import Collection, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import chain
+from types import MappingProxyType
 from typing import Any
 
 from msgspec import Struct
@@ -28,6 +29,7 @@ from consentry.policy.guards import (
 )
 from consentry.policy.parameter_kinds import keeps_limit_kind
 from consentry.policy.parameter_readings import (
+    Conversions,
     is_boolean,
     iter_number_readings,
     iter_possible_readings,
@@ -55,6 +57,7 @@ BARRED_ESCROW_VERSION = 3  # From this version on, a renewal adds no escrow that
 _PARAMETERS = "contract.parameters"
 _TEMPLATE_HASH = "contract.template_hash"
 _UNCHECKED_FORM = "its form has not been checked"
+_NO_CONVERSIONS: Conversions = MappingProxyType({})
 _NEEDS_REVIEW = "so an officer must review the contract"
 _UNREVIEWED = "and no officer has seen this run"
 _ACTION_PHRASES = {
@@ -109,15 +112,21 @@ def evaluate_limits(contract: Contract, member: str, policy: Policy) -> Evaluati
 
 
 def evaluate_contract(
-    contract: Contract, member: str, policy: Policy, violation: str | None = _UNCHECKED_FORM
+    contract: Contract,
+    member: str,
+    policy: Policy,
+    violation: str | None = _UNCHECKED_FORM,
+    *,
+    conversions: Conversions = _NO_CONVERSIONS,
 ) -> Evaluation:
     """Apply the limits, then the first matching rule, then the first matching template.
 
     If the evaluation has a `form_request`, evaluate again with the planner's answer to it as
-    `violation`. Until then, the action is review.
+    `violation`. Until then, the action is review. If an entry reads parameters, pass the result of
+    `Engine.find_parameter_conversions` as `conversions`.
     """
     limits = evaluate_limits(contract, member, policy)
-    evaluation = _match_entries(contract, member, policy.entries, limits)
+    evaluation = _match_entries(contract, member, policy.entries, limits, conversions)
     has_size = not evaluation.conditions.allows_single_values
     if evaluation.action != "approve" and not has_size:
         return evaluation
@@ -143,7 +152,7 @@ def evaluate_contract(
             f"this one{'' if has_size else f': {violation}'}"
         )
         # The rule's conditions bind a template, as they bind an officer.
-        evaluation = _match_entries(contract, member, policy.templates, review)
+        evaluation = _match_entries(contract, member, policy.templates, review, conversions)
         if evaluation.action == "review":
             evaluation = replace(review, message=message)
     evaluation = _require_waiver(contract, member, policy, evaluation, violation)
@@ -167,17 +176,20 @@ def evaluate_review(
     policy: Policy,
     violation: str | None = _UNCHECKED_FORM,
     *,
+    conversions: Conversions = _NO_CONVERSIONS,
     unreviewed_names: Collection[str] = (),
 ) -> Evaluation:
     """Apply what binds an officer: the limits, and the first matching rule or template.
 
     A `reject` rule rejects the contract. Any other entry adds its conditions. The caller must
     check that the officers have given the `group_size_waiver`. See `evaluate_contract` for
-    `violation`. No officer has seen the values of the parameters `unreviewed_names`, so an entry
-    that reads one and fails or is ambiguous rejects the contract too.
+    `violation` and `conversions`. No officer has seen the values of the parameters
+    `unreviewed_names`, so an entry that reads one and fails or is ambiguous rejects the contract.
     """
     limits = evaluate_limits(contract, member, policy)
-    evaluation = _match_entries(contract, member, policy.entries, limits, unreviewed_names)
+    evaluation = _match_entries(
+        contract, member, policy.entries, limits, conversions, unreviewed_names
+    )
     if evaluation.action == "reject":
         return evaluation
     evaluation = replace(limits, conditions=evaluation.conditions)
@@ -247,11 +259,12 @@ def _match_entries(
     member: str,
     entries: Sequence[Rule | Template],
     limits: Evaluation,
+    conversions: Conversions,
     unreviewed_names: Collection[str] = (),
 ) -> Evaluation:
     if limits.action == "reject":
         return limits
-    matcher = _Matcher(contract, member)
+    matcher = _Matcher(contract, member, conversions)
     ambiguity = None
     for entry in entries:
         if not matcher.matches_entry(entry):
@@ -328,8 +341,9 @@ def _select_conditions(entry: Rule | Template, contract: Contract, member: str) 
 class _Matcher:
     """Matches one contract against rules and templates, computing each variable at most once."""
 
-    def __init__(self, contract: Contract, member: str) -> None:
+    def __init__(self, contract: Contract, member: str, conversions: Conversions) -> None:
         self._contract = contract
+        self._conversions = conversions
         self._member = member
         self._variables: dict[str, Any] = {}
         self._function_hash = get_function_hash(contract)
@@ -450,12 +464,12 @@ class _Matcher:
 
     def _may_differ(self, expression: str, written: dict[str, Any], *, is_match: bool) -> bool:
         """Return whether a value that the SQL may read for `written` changes `is_match`."""
-        computation = self._contract.computation
-        for reading in iter_typed_readings(written, expression, computation):
+        computation, conversions = self._contract.computation, self._conversions
+        for reading in iter_typed_readings(written, expression, computation, conversions):
             with suppress(EvaluationError):  # The rule needs another type than this reading has.
                 if self._evaluate_reading(expression, reading) != is_match:
                     return True
-        readings = iter_possible_readings(written, expression, computation)
+        readings = iter_possible_readings(written, expression, computation, conversions)
         return any(self._evaluate_reading(expression, item) != is_match for item in readings)
 
     def _matches_converted(self, expression: str) -> bool:

@@ -4,7 +4,7 @@ A rule approves only if it matches each of them, and rejects if it matches any.
 """
 
 import re
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 from decimal import ROUND_HALF_EVEN, ROUND_HALF_UP, Decimal
 from itertools import islice, product
 from math import prod
@@ -30,6 +30,9 @@ from consentry.policy.typed_readings import (
     to_cel_number,
 )
 from consentry.policy.variables import RULE_DIALECT
+
+# By parameter name in lower case: the scalar types to which the binder may convert its value
+Conversions = Mapping[str, Collection[str]]
 
 _READING_COUNT_MAX = 256
 _ROUNDING_MODES = (ROUND_HALF_EVEN, ROUND_HALF_UP)  # Which one applies depends on the source type
@@ -72,7 +75,7 @@ def iter_readings(parameters: dict[str, Any], expression: str) -> Iterator[dict[
 
 
 def iter_possible_readings(
-    parameters: dict[str, Any], expression: str, computation: PlanRequest
+    parameters: dict[str, Any], expression: str, computation: PlanRequest, conversions: Conversions
 ) -> Iterator[dict[str, Any]]:
     """Yield `parameters` with some rounded, or replaced by literals that they may denote."""
     terms = _split_terms(expression)
@@ -81,20 +84,22 @@ def iter_possible_readings(
         if text := _select_terms(terms, name):
             may_be_list = is_used_as_list(computation, name)
             values[name] += list_possible_values(value, text, is_used_as_list=may_be_list)
-            for scale, mode in product(list_cast_scales(computation, name), _ROUNDING_MODES):
+            scales = list_cast_scales(computation, name, conversions.get(name.lower(), ()))
+            for scale, mode in product(scales, _ROUNDING_MODES):
                 if (rounded := _round_value(value, scale, mode)) not in values[name]:
                     values[name].append(rounded)
     yield from _iter_combinations(values)
 
 
 def iter_typed_readings(
-    parameters: dict[str, Any], expression: str, computation: PlanRequest
+    parameters: dict[str, Any], expression: str, computation: PlanRequest, conversions: Conversions
 ) -> Iterator[dict[str, Any]]:
     """Yield `parameters` with some converted to a type that `expression` compares them with."""
     values = {}
     for name, value in parameters.items():
         compared = get_compared_operand(expression, name)
-        values[name] = [value, *list_typed_readings(value, compared, computation, name)]
+        sql_types = conversions.get(name.lower(), ())
+        values[name] = [value, *list_typed_readings(value, compared, computation, name, sql_types)]
         for other_name in filter(compared.has_parameter, parameters):
             values[name] += _list_paired_readings(value, parameters[other_name])
     yield from _iter_combinations(values)

@@ -5,7 +5,7 @@ column of a CTE, it may reach every operation of its statement.
 """
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from consentry.ir.plan import PlanRequest
 from consentry.model.sql import normalize_tokens
@@ -69,17 +69,6 @@ _EXACT_CAST = re.compile(
     r"|bignum|(dec|decimal|numeric)(?: \( (\d+)(?: , (\d\d?))? \))?)(?= )"
 )
 _DEFAULT_DECIMAL_SCALE = 3  # DuckDB's
-_COMPARISON = (
-    r"(?:[<>=!]+(?: any \()?|is (?:not )?distinct from|(?:not )?in(?: \( select unnest \(| \()?)"
-)
-_OPERAND_END = r"(?! (?:[-+*/%|\[.(]|::))"
-# In these uses, text is not converted.
-_TEXT_USES = (
-    rf" (?:i?like|\|) {{0}}{_OPERAND_END}",
-    rf" (?:lower|upper|trim) \( {_COLUMN} \) {_COMPARISON} {{0}}{_OPERAND_END}",
-    rf" (?:starts_with|ends_with|regexp_\w+) \( {_OPERAND} , {{0}} \)",
-    r" {0} is(?= (?:not )?null )",
-)
 # In these uses, the type of the result does not depend on that of the parameter.
 _OPERAND_TERMINATOR = (
     r"(?= (?:$|(?:[,;)]|and|or|then|when|else|end|as|from|where|join|inner|left|group|having"
@@ -95,14 +84,6 @@ _BOUND = r"(?:\$\w+|\d{1,15}|'')"
 _BETWEEN = re.compile(rf" between ({_BOUND}) and ({_BOUND}){_OPERAND_TERMINATOR}")
 _TYPE_FUNCTION = re.compile(r" (?:cast_to_type|replace_type|\w*typeof|get_type) \(")
 _INTEGER_DIVISION = re.compile(r" (?:/ /|\"//\"|divide \() ")
-# After any other token, a name may be an alias, whose type is not that of the table's column.
-_REFERENCE_PREFIX = r"(?:select|distinct|by|where|having|on|and|or|not|when|then|else|[^\w\s)\]']+)"
-_WRITTEN_TYPES = {
-    "FLOAT": r" (?:float4?|real) ",
-    "DOUBLE": r" (?:double|float8) ",
-    "UUID": r" uuid ",
-    "BOOLEAN": r" bool(?:ean)? ",
-}
 
 
 def is_used_as_list(computation: PlanRequest, name: str) -> bool:
@@ -185,51 +166,20 @@ def _may_negate_search(sql: str, name: str) -> bool:
     return token in text.split()
 
 
-def list_cast_scales(computation: PlanRequest, name: str) -> set[int]:
-    """Return the scale of each integer or decimal type to which the SQL may cast `$name`."""
+def list_cast_scales(computation: PlanRequest, name: str, sql_types: Iterable[str]) -> set[int]:
+    """Return the scale of each integer or decimal type to which the SQL may cast `$name`.
+
+    `sql_types` are those to which the binder converts it.
+    """
     texts = list(_iter_remaining_texts(computation, name, *_SCALAR_USES, *_LIST_USES))
     if any(" cast_to_type ( " in text for text in texts):
-        texts += map(_format_cast, list_operand_types(computation, name))
+        texts += map(_format_cast, sql_types)
     return {scale for text in texts for scale in _list_scales(text)}
 
 
 def get_scale(sql_type: str) -> int | None:
     """Return the scale of `sql_type`, if it is an integer or decimal type."""
     return next(iter(_list_scales(_format_cast(sql_type))), None)
-
-
-def list_operand_types(computation: PlanRequest, name: str) -> set[str]:
-    """Return the scalar types other than text that the SQL may compare `$name` with.
-
-    Unless each use is a comparison with a table's column, they include every type of a column that
-    the statement names, and BIGINT.
-    """
-    parameter = _format_parameter(name)
-    comparison = re.compile(
-        rf"(?<![-+*/%|:]) (?:\w+ \. )?(\w+) {_COMPARISON} {parameter}{_OPERAND_END}"
-        rf"|(?<![-+*/%|]) {parameter} [<>=!]+ (?:\w+ \. )?(\w+)(?= ){_OPERAND_END}"
-    )
-    sql_types = set()
-    for text in _iter_remaining_texts(computation, name, *_TEXT_USES):
-        tokens = set(text.split())
-        columns = [
-            (column.name.lower(), column.type.partition("[")[0])
-            for table in computation.tables
-            for column in table.columns
-            if column.name.lower() in tokens or " " in column.name
-        ]
-        compared = {left or right for left, right in comparison.findall(text)}
-        references = {
-            column
-            for column, _ in columns
-            if column in compared
-            and not re.search(rf" (?!{_REFERENCE_PREFIX} )\S+ {re.escape(column)} ", text)
-        }
-        if compared != references or re.search(parameter, comparison.sub(" ''", text)):
-            references = {column for column, _ in columns}
-            sql_types |= {"BIGINT", *(t for t, p in _WRITTEN_TYPES.items() if re.search(p, text))}
-        sql_types |= {sql_type for column, sql_type in columns if column in references}
-    return sql_types - {"VARCHAR"}
 
 
 def _format_cast(sql_type: str) -> str:

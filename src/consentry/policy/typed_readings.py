@@ -3,9 +3,10 @@
 They follow from the value and from the SQL's types, so the spelling of the rule cannot hide one.
 """
 
+import re
 import struct
 import uuid
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 from contextlib import suppress
 from decimal import ROUND_HALF_UP, Context, Decimal, InvalidOperation
 from math import inf
@@ -13,7 +14,7 @@ from typing import Any
 
 from consentry.ir.plan import PlanRequest
 from consentry.policy.comparisons import Operand
-from consentry.policy.parameter_uses import get_scale, is_used_as_list, list_operand_types
+from consentry.policy.parameter_uses import get_scale, is_used_as_list
 from consentry.policy.time_readings import parse_utc_time
 
 BOOLEAN_TEXTS = {"true": ("true", "t", "yes", "y", "1"), "false": ("false", "f", "no", "n", "0")}
@@ -22,15 +23,20 @@ _ROUNDING_CONTEXT = Context(prec=39)
 _EXPONENT_MAX = 400  # Beyond the range of every SQL type
 _FLOAT_FORMATS = {"FLOAT": "f", "DOUBLE": "d"}
 _FLOAT_DIGIT_COUNT_MAX = 17
+_BLOB_ESCAPE_PATTERN = re.compile(r"\\x([0-9a-fA-F]{2})")
+_ESCAPED_BYTE_PATTERN = re.compile(r"""[^ -~]|[\\'"]""")
 
 
 def list_typed_readings(
-    value: Any, compared: Operand, computation: PlanRequest, name: str
+    value: Any, compared: Operand, computation: PlanRequest, name: str, sql_types: Collection[str]
 ) -> list[Any]:
-    """Return other readings of the `value` of `$name`, which a rule tests against `compared`."""
+    """Return other readings of the `value` of `$name`, which a rule tests against `compared`.
+
+    `sql_types` are those to which the binder converts the parameter.
+    """
     if not compared.kinds:
         return []
-    converter = _Converter(compared, list_operand_types(computation, name))
+    converter = _Converter(compared, sql_types)
     if isinstance(value, list):
         item_readings = [converter.list_readings(item) for item in value]
         return [
@@ -70,7 +76,7 @@ def to_cel_number(number: Decimal) -> int | float:
 
 
 class _Converter:
-    def __init__(self, compared: Operand, sql_types: set[str]) -> None:
+    def __init__(self, compared: Operand, sql_types: Collection[str]) -> None:
         self._compared = compared
         self._sql_types = sql_types
         self._scales = sorted({s for item in sql_types if (s := get_scale(item)) is not None})
@@ -78,7 +84,12 @@ class _Converter:
         self._literal_keys = set(map(_get_key, compared.literals))
         # By format and rounded value, the literals that a comparison of floats cannot distinguish
         self._float_literals: dict[tuple[str, float], list[Any]] = {}
+        self._boolean_literals: dict[bool | None, list[str]] = {}
+        self._blob_literals: dict[str, list[str]] = {}
         for literal in compared.literals:
+            if isinstance(literal, str):
+                self._boolean_literals.setdefault(_parse_boolean(literal), []).append(literal)
+                self._blob_literals.setdefault(_normalize_blob(literal), []).append(literal)
             if (number := parse_number(str(literal))) is not None:
                 for code in _FLOAT_FORMATS.values():
                     key = code, _round_to_float(number, code)
@@ -97,11 +108,21 @@ class _Converter:
             if "UUID" in self._sql_types:
                 with suppress(ValueError):
                     yield str(uuid.UUID(text))
-        for word, spellings in BOOLEAN_TEXTS.items():
-            if text.lower() in spellings:
-                yield from [word == "true"] * ("bool" in kinds)
-                yield from [word] * ("text" in kinds and "BOOLEAN" in self._sql_types)
+            if "BLOB" in self._sql_types and "text" in kinds:
+                yield (blob := _normalize_blob(value))
+                yield from self._blob_literals.get(blob, [])
         number = Decimal(value) if isinstance(value, bool) else parse_number(text)
+        is_converted = "BOOLEAN" in self._sql_types
+        if (boolean := _parse_boolean(text)) is not None:
+            yield from [boolean] * ("bool" in kinds)
+        if number is not None and not isinstance(value, str) and (is_converted or number in (0, 1)):
+            boolean = number != 0
+        if boolean is not None and is_converted:
+            yield from [str(boolean).lower()] * ("text" in kinds)
+            yield from [int(boolean)] * ("number" in kinds)
+        # A comparison with a number converts the Boolean column instead of the parameter.
+        if boolean is not None and (is_converted or not isinstance(value, str)):
+            yield from self._boolean_literals.get(boolean, [])
         if number is not None and abs(number.adjusted()) < _EXPONENT_MAX:
             yield from self._iter_number_readings(value, number)
 
@@ -135,6 +156,17 @@ class _Converter:
                 yield f"{bound} "
             elif value < bound_value and text > bound:
                 yield f"{bound[:-1]}{chr(ord(bound[-1]) - 1)}~"
+
+
+def _parse_boolean(text: str) -> bool | None:
+    words = (word for word, spellings in BOOLEAN_TEXTS.items() if text.lower() in spellings)
+    return next((word == "true" for word in words), None)
+
+
+def _normalize_blob(text: str) -> str:
+    """Return how DuckDB prints the BLOB that it reads from `text`."""
+    decoded = _BLOB_ESCAPE_PATTERN.sub(lambda match: chr(int(match[1], 16)), text)
+    return _ESCAPED_BYTE_PATTERN.sub(lambda match: rf"\x{ord(match[0]):02X}", decoded)
 
 
 def _get_key(value: Any) -> tuple[bool, Any]:

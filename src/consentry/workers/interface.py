@@ -416,6 +416,9 @@ class Engine(Protocol):
     async def find_filtered_tables(self, request: PlanRequest) -> list[tuple[str | None, str]]:
         """Return the (owner, table) pairs whose rows the escrow may drop. Memoized."""
 
+    async def find_parameter_conversions(self, request: PlanRequest) -> dict[str, list[str]]:
+        """Return the scalar types that each parameter may be converted to. Memoized."""
+
     async def check_preconditions(self, expressions: tuple[str, ...], tables: list[str]) -> None:
         """Raise `InvalidContractError` for an invalid expression, or a table not in `tables`."""
 

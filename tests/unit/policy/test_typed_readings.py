@@ -1,5 +1,6 @@
 """A value that selects a protected row in DuckDB passes no spelling of its rule."""
 
+import re
 from datetime import datetime
 from decimal import Decimal
 
@@ -8,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from consentry.ir.plan import Column
+from consentry.planner.api import find_parameter_conversions
 from consentry.policy.document import parse_policy
 from consentry.policy.evaluation import evaluate_contract, evaluate_review
 from tests.support.policies import create_contract
@@ -24,6 +26,9 @@ ROW = {
     "rate": ("FLOAT", "0.1"),
     "amount": ("DECIMAL(9,2)", "1.50"),
     "device": ("UUID", UUID),
+    "digest": ("BLOB", "AB"),
+    "details": ("STRUCT(account BIGINT)", "{account: 42}"),
+    "ids": ("BIGINT[]", "[42]"),
     "booked_at": ("TIMESTAMP", "2026-02-01 10:00:00.25"),
 }
 # Each way to apply a test to the parameter `p`, which `{}` stands for
@@ -61,6 +66,11 @@ CASES = [
     ("{} == 'DE'", "country IN $p", ["xDEx"], "xFRx"),
     ("{} == true", "is_staff = $p", [1, 1.0, Decimal("1.0"), "t", "YES"], False),
     ("{} == (1 < 2)", "is_staff = $p::BOOLEAN", [2, "t"], False),
+    ("{} == 1", "is_staff = $p", ["yes", "T", True], "no"),
+    ("{} == 'Y'", "is_staff = $p", ["t", "1", True, 1, 1.0], "N"),
+    ("{} == 'AB'", "digest = $p", [r"\x41B", r"\x41\x42"], "AC"),
+    (r"{} == '\\x41B'", "digest = $p", ["AB", r"A\x42"], "AC"),
+    ("{}.startsWith('A')", "digest = $p", [r"\x41B"], r"\x42B"),
     ("{} == 0.1", "rate = $p", ["0.100000001", Decimal("0.100000001")], 0.2),
     ("{} == 1.5", "amount = $p", ["1.504", "1.495"], "1.51"),
     ("{}.startsWith('aaaaaaaa-')", "device = $p", [UUID.upper(), UUID.replace("-", "")], "b"),
@@ -83,13 +93,45 @@ CASES = [
         datetime(2026, 2, 1, 9),
     ),
 ]
+# Each converts the text `$p` to a number.
+CONVERTING_STATEMENTS = [
+    "WITH c(account) AS (SELECT id FROM t) FROM c WHERE account = $p",
+    "FROM (SELECT account: id FROM t) WHERE account = $p",
+    "FROM t WHERE details.account = $p",
+    "WITH c AS (SELECT $p AS v) SELECT id FROM t, c WHERE v = id",
+    "SELECT id FROM t, (VALUES ($p), ('1')) c(v) WHERE v = id",
+    "SELECT id FROM t JOIN unnest([$p]) c(v) ON v = id",
+    "SELECT id FROM t JOIN unnest([TRY_CAST($p AS BIGINT)::VARCHAR]) c(v) ON v = account",
+    "SELECT id FROM t JOIN unnest(from_json('[\"' || $p || '\"]', '[\"BIGINT\"]')) c(v) ON v = id",
+    "SELECT id FROM t, unnest([account, $p]) c(v) WHERE v = id",
+    "SELECT id FROM t, unnest([id = $p]) c(v) WHERE v",
+    "SELECT id FROM t, LATERAL (VALUES (account), ($p)) c(v) WHERE v = id",
+    "SELECT id FROM t WHERE id = (SELECT max(v) FROM (SELECT $p AS v UNION SELECT 'x'))",
+    "SELECT id FROM t WHERE EXISTS (SELECT 1 WHERE id = trim($p))",
+    "SELECT id FROM t WHERE id = {v: $p, n: 1}.v",
+    "SELECT id FROM t WHERE (id, account) = ($p, account)::STRUCT(a BIGINT, b TEXT)",
+    "SELECT id FROM t WHERE id = from_json($p, '\"BIGINT\"')",
+    "SELECT id FROM t WHERE list_filter([$p], lambda v: v = id) != []",
+    "SELECT id FROM t WHERE list_filter(ids, lambda v: v = $p::BIGINT) != []",
+    "SELECT id FROM t ORDER BY id = $p DESC LIMIT 1",
+    "SELECT count(*) FILTER (id = $p) FROM t",
+    "SELECT count(*) OVER (PARTITION BY id = $p) FROM t",
+    "WITH RECURSIVE c(v, w) AS (SELECT 'x', $p UNION SELECT w, v FROM c WHERE TRY(v = 1)) FROM c",
+    "PIVOT (SELECT country, id FROM t) ON country IN ('DE') USING max(id = $p)",
+]
 
 
 def create_typed_contract(sql, value):
+    sql = re.sub(r"FROM t\b", "FROM alliance.transactions t", sql)
     contract = create_contract(sql=sql, values={"p": value})
     columns = tuple(Column(name, sql_type) for name, (sql_type, _) in ROW.items())
     table = replace(contract.computation.tables[0], columns=columns)
     return replace(contract, computation=replace(contract.computation, tables=(table,)))
+
+
+def get_action(contract, policy, evaluate=evaluate_contract, **options):
+    conversions = find_parameter_conversions(contract.computation)
+    return evaluate(contract, "bank_02", policy, conversions=conversions, **options).action
 
 
 def list_policies(when):
@@ -116,19 +158,19 @@ def test_no_value_that_selects_the_row_is_approved(test, condition, values, othe
         for value in values:
             contract = create_typed_contract(sql, value)
             for policy in policies:
-                assert evaluate_contract(contract, "bank_02", policy).action != "approve", value
-            run = evaluate_review(contract, "bank_02", policies[0], unreviewed_names=["p"])
-            assert run.action == "reject", (when, value)
+                assert get_action(contract, policy) != "approve", value
+            action = get_action(contract, policies[0], evaluate_review, unreviewed_names=["p"])
+            assert action == "reject", (when, value)
         contract = create_typed_contract(sql, other_value)
         for policy in policies:
-            assert evaluate_contract(contract, "bank_02", policy).action == "approve", when
+            assert get_action(contract, policy) == "approve", when
 
 
 @pytest.mark.parametrize(("scope", "access"), ACCESSES)
 def test_converted_text_is_rejected_however_the_rule_selects_it(scope, access):
     policy, _ = list_policies(scope.format(f"{access} == 42"))
     contract = create_typed_contract("FROM t WHERE id = $p", "42")
-    assert evaluate_contract(contract, "bank_02", policy).action == "reject"
+    assert get_action(contract, policy) == "reject"
 
 
 @pytest.mark.parametrize(
@@ -143,12 +185,13 @@ def test_converted_text_is_rejected_however_the_rule_selects_it(scope, access):
         ("FROM t WHERE account = $p::BIGINT", "review"),
         ("FROM (SELECT id AS account FROM t) WHERE account = $p", "review"),
         ("FROM (SELECT id account FROM t) WHERE account = $p", "review"),
+        *((sql, "review") for sql in CONVERTING_STATEMENTS),
     ],
 )
 def test_leading_zeros_need_a_review_only_if_the_sql_may_drop_them(sql, expected_action):
     contract = create_typed_contract(sql, "0047110815")
     for policy in list_policies("!contract.parameters.p.matches('^[0-9]{10}$')"):
-        assert evaluate_contract(contract, "bank_02", policy).action == expected_action
+        assert get_action(contract, policy) == expected_action
 
 
 @pytest.mark.parametrize(
@@ -167,3 +210,40 @@ def test_two_parameters_are_also_compared_as_numbers(test, matching_values, othe
         for policy in list_policies(when):
             action = evaluate_contract(contract, "bank_02", policy).action
             assert (action == "approve") == is_approved
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT sum(amount) FROM t WHERE $p IN (account, country) AND is_staff",
+        "SELECT sum(amount) FROM t WHERE left(account, 6) = $p OR substr(account, 2) = $p",
+        "SELECT sum(amount) FROM t WHERE account LIKE $p || '%' AND id > 0.5",
+        "SELECT sum(amount) FROM t WHERE coalesce(account, country) = $p",
+        "SELECT sum(amount) FROM t WHERE list_contains([$p], account) AND is_staff",
+        "SELECT sum(amount) FROM t WHERE strpos(account, $p) > 0.5",
+        "SELECT sum(amount) FROM t JOIN unnest(string_split($p, ',')) c(v) ON v = account",
+        "SELECT sum(amount) FROM t, unnest([account, country]) c(v) WHERE v = $p",
+        "SELECT sum(CASE WHEN account = $p THEN id END) + sum(amount) FROM t",
+        "SELECT $p AS account, sum(country::DECIMAL(9,2)) FROM t WHERE t.account = $p",
+        "SELECT t.account AS account, sum(amount) FROM t WHERE t.account = $p GROUP BY 1",
+        "WITH c AS (SELECT account AS v, amount FROM t) SELECT sum(amount) FROM c WHERE v = $p",
+    ],
+)
+def test_text_that_stays_text_is_approved_by_its_format(sql):
+    for value in ("4711081500", "0047110815", "NO"):
+        contract = create_typed_contract(sql, value)
+        for policy in list_policies(f"size(contract.parameters.p) != {len(value)}"):
+            assert get_action(contract, policy) == "approve"
+
+
+def test_field_that_a_parameter_selects_may_have_any_type():
+    contract = create_typed_contract("SELECT id FROM t WHERE (account, id)[$index] = trim($p)", "042")
+    parameter_types = (*contract.computation.parameter_types, ("index", "INTEGER"))
+    request = replace(contract.computation, parameter_types=parameter_types)
+    assert "BIGINT" in find_parameter_conversions(request)["p"]
+
+
+def test_parameter_count_has_no_other_reading():
+    contract = create_contract(values={f"p{index}": index for index in range(12)})
+    for policy in list_policies("size(contract.parameters) > 12"):
+        assert get_action(contract, policy) == "approve"

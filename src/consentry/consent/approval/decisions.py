@@ -73,6 +73,10 @@ def is_evaluated(decision: DecisionRecord, policy_version: int) -> bool:
     return is_current and decision.policy_version >= policy_version
 
 
+def _may_read_parameters(policy: Policy) -> bool:
+    return any("parameters" in (entry.when or "") for entry in policy.entries)
+
+
 @dataclass(frozen=True, slots=True)
 class Assessment:
     """An evaluation under the policy and scope generations that a majority read returned."""
@@ -220,6 +224,9 @@ class Decisions:
         self, evaluate: Callable[..., Evaluation], contract: Contract, policy: Policy
     ) -> Evaluation:
         member, engine = self._resources.member, self._resources.engine
+        if contract.parameters and _may_read_parameters(policy):
+            conversions = await engine.find_parameter_conversions(contract.computation)
+            evaluate = partial(evaluate, conversions=conversions)
         evaluation = evaluate(contract, member, policy)
         if evaluation.form_request is None:
             return evaluation
@@ -229,7 +236,7 @@ class Decisions:
     async def evaluate_for_officer(self, contract: Contract, policy: Policy) -> Evaluation:
         """Like `evaluate_review`, with the planner's proof of form if a limit needs one."""
         names: set[str] = set()
-        if contract.parent and any("parameters" in (entry.when or "") for entry in policy.entries):
+        if contract.parent and _may_read_parameters(policy):
             reviewed = (await self._contracts.get_parent(contract)).contract.parameters
             names = {item.name.lower() for item in contract.parameters if item not in reviewed}
         evaluate = partial(evaluate_review, unreviewed_names=names)

@@ -310,6 +310,9 @@ class FakeEngine:
     async def find_aggregation_violation(self, request):
         return None
 
+    async def find_parameter_conversions(self, request):
+        return {}
+
     async def find_filtered_tables(self, request):
         return []
 
