@@ -1,11 +1,13 @@
 """A directory or glob loads each of its files in one version, with its partitions' exact values."""
 
+import gzip
 import json
 
 import boto3
 import duckdb
 import polars
 import pyarrow as pa
+import pyarrow.parquet
 import pyarrow.parquet as pq
 import pytest
 
@@ -120,6 +122,21 @@ def test_partial_file_is_refused(tmp_path, name):
 @pytest.mark.parametrize("names", [["a.csv", "a.csv.1"], ["a.csv.aa", "a.csv.ab"], ["a.csv", "b"]])
 def test_numbered_or_uniformly_named_files_are_loaded(tmp_path, names):
     assert read_numbers(write_files(tmp_path, dict.fromkeys(names, "n\n1\n"))) == "11"
+
+
+@pytest.mark.parametrize("suffix", ["1.gz", "2026-01-01.gz", "2026-01-01T10", "20260101T1000Z.gz"])
+def test_rotated_file_is_loaded(tmp_path, suffix):
+    write_files(tmp_path, {"a.csv": "n\n1\n"})
+    content = gzip.compress(b"n\n1\n") if suffix.endswith(".gz") else b"n\n1\n"
+    (tmp_path / f"a.csv.{suffix}").write_bytes(content)
+    assert read_numbers(tmp_path) == "11"
+
+
+@pytest.mark.parametrize("name", ["b.parquet.zstd", "b.parquet.br", "b.parquet.gz.1"])
+def test_parquet_file_with_a_codec_suffix_is_loaded(tmp_path, name):
+    for file_name in ("a.parquet", name):
+        pyarrow.parquet.write_table(pyarrow.table({"n": [1]}), tmp_path / file_name)
+    assert read_numbers(tmp_path) == "11"
 
 
 @pytest.mark.parametrize(

@@ -135,6 +135,11 @@ def create_parameter_request(sql, sql_type):
         "CASE account WHEN $number THEN true END",
         "EXISTS (FROM (VALUES (1), ($number)) v(a) WHERE a = account)",
         "EXISTS (FROM unnest($numbers) v(a) WHERE a = account)",
+        "EXISTS (FROM (VALUES ($number)) v(a), unnest([a]) u(b) WHERE b = account)",
+        "account AS name, name = $number",
+        "trim(account)::VARCHAR AS name, name = $number",
+        "account::BIGINT AS n, n > 0 AND account = $number",
+        "list_transform([account], lambda x: x::VARCHAR = $number)",
         "EXISTS (WITH w AS (SELECT $number AS a) FROM w WHERE a = account)",
         "len(list_filter($numbers, lambda x: x = account)) > 0",
         "EXISTS (FROM range($n) WHERE account = greatest(0, $number))",
@@ -165,3 +170,20 @@ def test_conversion_of_text_to_match_a_parameter_is_refused_in_a_draft(condition
 def test_other_uses_of_a_parameter_are_accepted(condition, sql_type):
     sql = f"SELECT id FROM {P} WHERE {condition} LIMIT $n"
     find_draft_checks(create_parameter_request(sql, sql_type))
+
+
+@pytest.mark.parametrize("cast", ["TRY_CAST({} AS BIGINT)", "{}::BIGINT", "trim({})::DECIMAL(9,2)"])
+@pytest.mark.parametrize(
+    "template",
+    [
+        "SELECT {cast} AS v FROM {table} WHERE v > $number",
+        "SELECT {cast} AS v, v > $number FROM {table}",
+        "SELECT {cast} AS v FROM {table} QUALIFY max(v) OVER () > $number",
+        "SELECT {cast} AS v FROM {table} GROUP BY v HAVING v > $number",
+        "SELECT list_contains(list_transform([code], lambda code: {cast}), $number) FROM {table}",
+        "SELECT {cast} FROM {table}, range(3) r, (VALUES ($number)) v WHERE code = r.range",
+    ],
+)
+def test_written_cast_is_accepted_in_an_alias_or_lambda(template, cast):
+    sql = template.format(cast=cast.format("code"), table=P)
+    find_draft_checks(create_parameter_request(sql, "INTEGER"))

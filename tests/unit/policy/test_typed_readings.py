@@ -237,10 +237,17 @@ def test_text_that_stays_text_is_approved_by_its_format(sql):
 
 
 def test_field_that_a_parameter_selects_may_have_any_type():
-    contract = create_typed_contract("SELECT id FROM t WHERE (account, id)[$index] = trim($p)", "042")
+    contract = create_typed_contract(
+        "FROM t WHERE struct_extract((account, id), $index) = $p", "042"
+    )
     parameter_types = (*contract.computation.parameter_types, ("index", "INTEGER"))
     request = replace(contract.computation, parameter_types=parameter_types)
     assert "BIGINT" in find_parameter_conversions(request)["p"]
+
+
+def test_statement_that_does_not_bind_may_convert_to_any_declared_type():
+    contract = create_typed_contract("SELECT missing FROM t WHERE account = $p", "042")
+    assert {"BIGINT", "UUID"} <= {*find_parameter_conversions(contract.computation)["p"]}
 
 
 def test_parameter_count_has_no_other_reading():

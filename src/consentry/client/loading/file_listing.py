@@ -23,10 +23,14 @@ _BACKUP_SUFFIXES = (
     *("~", ".bak", ".old", ".orig", ".tmp", ".temp", ".part", ".partial", "._copying_"),
     *(".filepart", ".crdownload", ".download", ".inprogress", ".incomplete", ".gstmp"),
 )
-_DATA_EXTENSION = r"\.(csv|tsv|txt|json|jsonl|ndjson|parquet)(\.(gz|gzip|bz2|zst|lz4|snappy))?"
+_CODEC_EXTENSION = r"(\.(gz|gzip|bz2|zst|zstd|lz4|snappy|br|brotli))?"
+_DATA_EXTENSION = rf"\.(csv|tsv|txt|json|jsonl|ndjson|parquet){_CODEC_EXTENSION}"
 _DATA_NAME_PATTERN = re.compile(rf"{_DATA_EXTENSION}$", re.IGNORECASE)
 # Such as the random suffix of a download. A number or a date after the extension is none.
 _EXTENDED_NAME_PATTERN = re.compile(rf"{_DATA_EXTENSION}\.[^/]*[a-z][^/]*$", re.IGNORECASE)
+_ROTATED_NAME_PATTERN = re.compile(
+    rf"{_DATA_EXTENSION}\.\d[\d.:_+-]*(T\d[\d.:_+-]*Z?)?{_CODEC_EXTENSION}$", re.IGNORECASE
+)
 _TRANSACTION_ID_PATTERN = re.compile(r"-tid-(\d+)-")  # In the name of a file from Databricks
 _BRACKET_PATTERN = re.compile(r"\[[!^]?+\]?+[^\]]*\]")
 _DOT_COMPONENTS = frozenset((".", ".."))
@@ -79,7 +83,9 @@ def _check_finished_files(names: Collection[str]) -> None:
     other_names = [name for name in names if not _DATA_NAME_PATTERN.search(name)]
     for name in other_names:
         if name.lower().endswith(_BACKUP_SUFFIXES) or (
-            len(other_names) < len(names) and _EXTENDED_NAME_PATTERN.search(name)
+            len(other_names) < len(names)
+            and _EXTENDED_NAME_PATTERN.search(name)
+            and not _ROTATED_NAME_PATTERN.search(name)
         ):
             raise InvalidRequestError(f"{name} is a backup or unfinished. Omit it with a glob")
 

@@ -13,7 +13,7 @@ from typing import Literal, NamedTuple, NoReturn
 from consentry.dialect.bound_expressions import convert_type
 from consentry.dialect.bound_plans import convert_plan
 from consentry.dialect.database import Json
-from consentry.dialect.syntax import iter_nodes, replace_nodes
+from consentry.dialect.syntax import contains_class, iter_nodes, replace_nodes
 from consentry.ir.expressions import Expression, UnsupportedError
 from consentry.ir.plan import ATTACHED_SCHEMA
 from consentry.ir.relations import (
@@ -32,6 +32,13 @@ from consentry.ir.relations import (
     list_relations,
 )
 from consentry.model.errors import InvalidContractError
+from consentry.planner.frontend.binding import declare_reads, report_sql_errors
+from consentry.planner.frontend.implicit_casts import (
+    bind_with_try_casts,
+    count_texts,
+    is_cast,
+    is_strict_text_cast,
+)
 from consentry.planner.frontend.parameters import SAMPLE_PREFIX
 from consentry.planner.frontend.requests import AnalyzedQuery
 
@@ -46,11 +53,11 @@ _PRINTING_FUNCTIONS = frozenset(
 )
 # Their result is a new number, which has no spelling in the source.
 _COMPUTING_FUNCTIONS = frozenset(("+", "-", "*", "/", "//", "%", "sum", "avg", "round"))
+_OPAQUE_TABLE_TYPES = ("TABLE_FUNCTION", "EXPRESSION_LIST")
 _ACCEPTED_TESTS = ("IS NULL", "IS NOT NULL")
 _PRINTING_BODY_PATTERN = re.compile(f'{_PRINTING_CAST}|"concat"|"to_json"')  # Of a lambda
 _SAMPLE_PATTERN = re.compile(rf"{SAMPLE_PREFIX}\d+")
 _TEXT_PATTERN = re.compile("VARCHAR|JSON")
-_TEXT_TYPE_PATTERN = re.compile(rb"\b(N?VARCHAR|TEXT|STRING|(BP|N)?CHAR|CHARACTER)\b", re.I)
 _BOUND_FRACTION_PATTERN = re.compile("'(DECIMAL|FLOAT|DOUBLE)'")
 _INEXACT_TEXT_PATTERN = re.compile(r"\b(DECIMAL|FLOAT|DOUBLE)\b")
 _FRACTION_PATTERN = re.compile(r"\b(DECIMAL\(\d+, ?[1-9]|FLOAT\b|DOUBLE\b)")
@@ -96,15 +103,19 @@ def check_attached_numbers(query: AnalyzedQuery) -> None:
     parameters = _find_number_parameters(query)
     if not numbers and not parameters:
         return
-    sql = bound.form.sql.encode()
-    cast_ids = [id(node) for node in bound.plan_nodes if _is_implicit_cast(node, sql)]
-    printing_ids = [id(node) for node in bound.plan_nodes if _is_fraction_cast(node)]
+    plan, nodes = bound.plan, bound.plan_nodes
+    if any(map(_is_text_to_number_cast, nodes)):
+        with report_sql_errors(query.name, ""), declare_reads(bound.tables):
+            plan = bind_with_try_casts(bound.form.sql)
+        nodes = list(iter_nodes(plan))
+    cast_ids = [id(node) for node in nodes if _is_text_to_number_cast(node)]
+    printing_ids = [id(node) for node in nodes if _is_fraction_cast(node)]
     inexact_names = [name for name, item in numbers.items() if _has_inexact_text(item)]
     if not cast_ids and not inexact_names:
         return
     marks = dict.fromkeys(printing_ids, _mark_printing_cast)
     try:
-        plan = replace_nodes(bound.plan, marks | dict.fromkeys(cast_ids, _mark_implicit_cast))
+        plan = replace_nodes(plan, marks | dict.fromkeys(cast_ids, _mark_implicit_cast))
         root = convert_plan(plan, bound.tables)
     except UnsupportedError:
         if cast_ids and numbers:
@@ -131,11 +142,12 @@ def _find_number_parameters(query: AnalyzedQuery) -> dict[str, str]:
 
 def _find_opaque_origins(query: AnalyzedQuery, parameters: Mapping[str, str]) -> _Origins:
     """Return the `parameters` of table functions and VALUES lists, which the plan may not show."""
+    tables = [n for n in iter_nodes(query.statement.root) if n.get("type") in _OPAQUE_TABLE_TYPES]
+    if not contains_class(tables, "COLUMN_REF", "SUBQUERY"):  # The plan then has each VALUES list.
+        tables = [node for node in tables if node["type"] == "TABLE_FUNCTION"]
     names = (
         parameters.get(part["identifier"].lower())
-        for node in iter_nodes(query.statement.root)
-        if node.get("type") in ("TABLE_FUNCTION", "EXPRESSION_LIST")
-        for part in iter_nodes(node)
+        for part in iter_nodes(tables)
         if part.get("class") == "PARAMETER"
     )
     return frozenset(_Origin("parameter", name) for name in names if name)
@@ -146,13 +158,9 @@ def _has_inexact_text(sql_type: str) -> bool:
     return _FRACTION_PATTERN.search(sql_type) is not None
 
 
-def _is_cast(node: Json) -> bool:
-    return bool(node.get("qname", {}).get("path", [""])[-1] == "__cast")
-
-
 def _is_fraction_cast(node: Json) -> bool:
     """Return whether `node` casts a decimal or a float to text."""
-    if not _is_cast(node) or not count_texts(node):
+    if not is_cast(node) or not count_texts(node):
         return False
     operand_count, result_count = (
         len(_BOUND_FRACTION_PATTERN.findall(str(item.get("return_type"))))
@@ -163,27 +171,13 @@ def _is_fraction_cast(node: Json) -> bool:
     return operand_count > (0 if has_added_text else result_count)
 
 
-def _is_implicit_cast(node: Json, sql: bytes) -> bool:
-    """A cast that the binder adds has the position of its operand, or none.
-
-    The binder drops a written cast from text to text, and its own cast then has that position.
-    """
-    if not _is_cast(node):
-        return False
-    operand, location = node["children"][0], node["query_location"]
-    text = sql[location : location + node["query_location_length"]]
-    text_type_count = len(_TEXT_TYPE_PATTERN.findall(text.rpartition(b" AS ")[2]))
-    is_written = text.startswith((b"CAST(", b"TRY_CAST(")) and text_type_count <= count_texts(node)
+def _is_text_to_number_cast(node: Json) -> bool:
+    """Return whether `node` is a strict cast of computed text to a number."""
     return (
-        operand["expression_class"] not in ("BOUND_CONSTANT", "BOUND_PARAMETER")
-        and (not is_written or location == operand["query_location"])
-        and count_texts(operand) > count_texts(node)
+        is_strict_text_cast(node)
+        and node["children"][0]["expression_class"] not in ("BOUND_CONSTANT", "BOUND_PARAMETER")
         and _NUMBER_PATTERN.search(convert_type(node["return_type"])) is not None
     )
-
-
-def count_texts(node: Json) -> int:
-    return str(node.get("return_type")).count("'VARCHAR'")
 
 
 def _mark_implicit_cast(node: Json) -> Json:

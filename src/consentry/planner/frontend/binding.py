@@ -95,7 +95,7 @@ def bind_statement(
             raise SqlError(f"unknown table {owner or ALLIANCE_SCHEMA}.{table}", get_position(node))
     tables = [schemas[key] for _, key in statement.reads]
     try:
-        with _declare_reads(tables):
+        with declare_reads(tables):
             form, plan, columns, sample_sites = _bind_variants(statement, saved_labels)
             is_value_dependent = form.depends_on_probes()
     except SqlError as error:
@@ -138,7 +138,7 @@ def check_bound_values(bound: BoundStatement, texts: Mapping[str, str]) -> None:
     """Raise `SqlError` unless `bound` describes its statement under the values `texts`."""
     if not (names := sorted(bound.checked_parameters)):
         return
-    with _declare_reads(bound.tables):
+    with declare_reads(bound.tables):
         if bound.form.depends_on_values(texts):
             raise SqlError(
                 f"the type of an expression depends on the value of ${' or $'.join(names)}, but "
@@ -147,7 +147,7 @@ def check_bound_values(bound: BoundStatement, texts: Mapping[str, str]) -> None:
             )
 
 
-def _declare_reads(tables: Sequence[TableSchema]) -> AbstractContextManager[None]:
+def declare_reads(tables: Sequence[TableSchema]) -> AbstractContextManager[None]:
     return declare_tables(
         {
             ("main", f"{READ_TABLE_PREFIX}{index}"): get_readable_columns(table)

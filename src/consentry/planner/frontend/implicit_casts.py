@@ -4,15 +4,8 @@ from collections.abc import Iterable
 
 from consentry.dialect import syntax
 from consentry.dialect.bound_expressions import convert_type
-from consentry.dialect.database import (
-    Json,
-    bind_query,
-    declare_tables,
-    evaluate_expression,
-    parse_statements,
-)
+from consentry.dialect.database import Json, bind_query, declare_tables, parse_statements
 from consentry.ir.plan import Column
-from consentry.planner.frontend.attached_numbers import count_texts
 from consentry.planner.frontend.binding import report_sql_errors
 
 
@@ -21,31 +14,38 @@ def find_implicit_text_cast(
 ) -> str | None:
     """Return a type to which a valid query over one `table` converts text other than a literal."""
     with report_sql_errors(name, sql), declare_tables({("main", table): columns}):
-        statement, plan = parse_statements(sql)[0], bind_query(sql)
-    written_casts = {
-        node["query_location"]: node
-        for node in syntax.iter_nodes(statement)
-        if node.get("class") == "CAST"
-    }
-    for node in syntax.iter_nodes(plan):
-        if node.get("qname", {}).get("path", [""])[-1] != "__cast":
-            continue
-        operand, location = node["children"][0], node["query_location"]
-        if operand["expression_class"] == "BOUND_CONSTANT":
-            continue
-        if count_texts(operand) <= count_texts(node):
-            continue
-        # A cast that the binder adds has the position of its operand, which may be a written cast.
-        if (
-            location not in written_casts
-            or location == operand["query_location"]
-            or _count_written_texts(written_casts[location]) > count_texts(node)
-        ):
+        plan = bind_with_try_casts(sql)
+    for node in filter(is_strict_text_cast, syntax.iter_nodes(plan)):
+        if node["children"][0]["expression_class"] != "BOUND_CONSTANT":
             return convert_type(node["return_type"])
     return None
 
 
-def _count_written_texts(cast: Json) -> int:
-    null = cast | {"child": syntax.parse_expression("NULL"), "alias": ""}
-    type_name: str = evaluate_expression(f"typeof({syntax.format_expression(null)})", {})
-    return type_name.count("VARCHAR") + type_name.count("JSON")
+def bind_with_try_casts(sql: str) -> Json:
+    """Bind `sql` with TRY_CAST for each written cast of a computed value.
+
+    The strict casts of such values are then the binder's. Positions cannot tell them apart, since
+    the binder changes those of an expanded alias and of a lambda's body.
+    """
+    statement = parse_statements(sql)[0]
+    for node in syntax.iter_nodes(statement):
+        if node.get("class") == "CAST" and node["child"]["class"] not in ("CONSTANT", "PARAMETER"):
+            node["try_cast"] = True
+    return bind_query(syntax.format_statement(statement))
+
+
+def is_cast(node: Json) -> bool:
+    return bool(node.get("qname", {}).get("path", [""])[-1] == "__cast")
+
+
+def is_strict_text_cast(node: Json) -> bool:
+    """Return whether the bound `node` converts text, and is no TRY_CAST."""
+    return (
+        is_cast(node)
+        and not node["function_data"]["try_cast"]
+        and count_texts(node["children"][0]) > count_texts(node)
+    )
+
+
+def count_texts(node: Json) -> int:
+    return str(node.get("return_type")).count("'VARCHAR'")

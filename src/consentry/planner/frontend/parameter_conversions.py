@@ -8,11 +8,13 @@ import msgspec
 
 from consentry.dialect.bound_expressions import PARAMETER_SUFFIX, get_node_type
 from consentry.dialect.bound_plans import convert_plan
-from consentry.dialect.database import Json, evaluate_expression
+from consentry.dialect.database import Json, SqlError, evaluate_expression
 from consentry.dialect.syntax import format_expression, iter_nodes, parse_expression
 from consentry.ir import relations
 from consentry.ir.expressions import Expression, UnsupportedError
 from consentry.ir.plan import PlanRequest
+from consentry.model.errors import InvalidContractError
+from consentry.planner.frontend.implicit_casts import is_cast
 from consentry.planner.frontend.parameters import SAMPLE_PREFIX
 from consentry.planner.frontend.requests import AnalyzedQuery, analyze_request
 
@@ -37,20 +39,22 @@ _Names = frozenset[str]
 def find_parameter_conversions(request: PlanRequest) -> dict[str, list[str]]:
     """Return the number, Boolean, UUID and BLOB types that each parameter may be converted to.
 
-    Keys are in lower case. A nested type is represented by its scalar types.
+    Keys are in lower case. A nested type is represented by its scalar types. For a request that
+    does not bind, each parameter has BIGINT and the types of all columns.
     """
     conversions: dict[str, set[str]] = defaultdict(set)
-    for query in analyze_request(request):
-        _ConversionTracer(query, conversions).trace_query()
+    try:
+        for query in analyze_request(request):
+            _ConversionTracer(query, conversions).trace_query()
+    except (InvalidContractError, SqlError):  # An earlier release may have planned the request.
+        declared = " ".join(column.type for table in request.tables for column in table.columns)
+        for name, _ in request.parameter_types:
+            conversions[name.lower()].update(["BIGINT", *_SCALAR_TYPE_PATTERN.findall(declared)])
     return {name: sorted(types) for name, types in sorted(conversions.items()) if types}
 
 
 def _unite_names(items: Iterable[_Names]) -> _Names:
     return frozenset[str]().union(*items)
-
-
-def _is_cast(node: Json) -> bool:
-    return bool(node.get("qname", {}).get("path", [""])[-1] == "__cast")
 
 
 def _list_parsed_parameters(root: Json) -> _Names:
@@ -130,7 +134,7 @@ class _ConversionTracer:
         for node in nodes:
             if node.get("expression_class") == "BOUND_PARAMETER":
                 self._add_conversion(self._find_bound_parameters(node), get_node_type(node))
-            elif _is_cast(node):
+            elif is_cast(node):
                 operand, sql_type = node["children"][0], get_node_type(node)
                 names = self._find_bound_parameters(operand)
                 if operand["expression_class"] != "BOUND_CONSTANT" and (
@@ -179,7 +183,7 @@ class _ConversionTracer:
         return (outputs + [frozenset()] * len(relation.types))[: len(relation.types)]
 
     def _trace_expression(self, expression: Expression, columns: Sequence[_Names]) -> _Names:
-        """Add the conversions in `expression`, and return the parameters that its value may hold."""
+        """Add the conversions in `expression`, and return the parameters in its value."""
         if expression.kind == "column":
             return columns[expression.index]
         children = expression.children
