@@ -9,6 +9,7 @@ from consentry.policy.variables import RULE_DIALECT, VARIABLES
 
 _ANY_PARAMETER = "*"
 _ORDER_OPERATORS = ("_<_", "_<=_", "_>_", "_>=_")
+_EQUALITY_OPERATORS = ("_==_", "_!=_", "@in")
 _TEXT_TESTS = ("startsWith", "endsWith", "contains", "matches")
 _LOGICAL_OPERATORS = ("_&&_", "_||_", "!_")
 _KINDS_BY_TYPE = {"string": "text", "int": "number", "bool": "bool"}
@@ -22,14 +23,20 @@ class Operand:
     literals: tuple[str | int | float | bool, ...] = ()
     parameters: frozenset[str] = frozenset()  # In lower case
     bounds: tuple[str, ...] = ()  # The text literals that are operands of an order operator
+    # It may be neither a parameter nor one of `literals`, or its test is not one of equality.
+    is_computed: bool = False
 
     def has_parameter(self, name: str) -> bool:
         return not self.parameters.isdisjoint((name.lower(), _ANY_PARAMETER))
 
 
-_TEXT, _NUMBER, _BOOLEAN = (Operand(frozenset([kind])) for kind in ("text", "number", "bool"))
+_TEXT, _NUMBER, _BOOLEAN = (
+    Operand(frozenset([kind]), is_computed=True) for kind in ("text", "number", "bool")
+)
 _VARIABLE_OPERANDS = {
-    name: Operand(frozenset(kind for key, kind in _KINDS_BY_TYPE.items() if key in cel_type))
+    name: Operand(
+        frozenset(kind for key, kind in _KINDS_BY_TYPE.items() if key in cel_type), is_computed=True
+    )
     for name, (cel_type, _) in VARIABLES.items()
 } | {"contract.parameters": Operand(parameters=frozenset([_ANY_PARAMETER]))}
 
@@ -54,13 +61,13 @@ def _infer_operand(node: Node, scope: Mapping[str, Operand], comparisons: _Compa
     """Describe the value of `node`, and append each comparison in it to `comparisons`."""
     match node:
         case Node("string", text):
-            return replace(_TEXT, literals=(text,))
+            return replace(_TEXT, literals=(text,), is_computed=False)
         case Node("constant", value=None):
             return Operand()
         case Node("constant", value=bool(value)):
-            return replace(_BOOLEAN, literals=(value,))
+            return replace(_BOOLEAN, literals=(value,), is_computed=False)
         case Node("constant", value=int(number) | float(number)):
-            return replace(_NUMBER, literals=(number,))
+            return replace(_NUMBER, literals=(number,), is_computed=False)
         case Node("identifier", name):
             return scope.get(name, Operand())
         case Node("comprehension", name, (items, step)):
@@ -80,12 +87,13 @@ def _infer_call(node: Node, operands: list[Operand], comparisons: _Comparisons) 
             return operands[0]
         case "@in", (_, Node("identifier", "contract.parameters")):
             return _BOOLEAN
-        case operator, _ if operator in ("_==_", "_!=_", "@in", *_ORDER_OPERATORS, *_TEXT_TESTS):
+        case operator, _ if operator in (*_EQUALITY_OPERATORS, *_ORDER_OPERATORS, *_TEXT_TESTS):
+            is_computed = united.is_computed or operator not in _EQUALITY_OPERATORS
             for subject, other in (operands, operands[::-1]):
                 if operator in _ORDER_OPERATORS:
                     bounds = tuple(item for item in other.literals if isinstance(item, str))
                     other = replace(other, bounds=bounds)
-                comparisons.append((subject.parameters, other))
+                comparisons.append((subject.parameters, replace(other, is_computed=is_computed)))
             return _BOOLEAN
         case operator, _ if operator in _LOGICAL_OPERATORS:
             return _BOOLEAN
@@ -97,11 +105,11 @@ def _infer_call(node: Node, operands: list[Operand], comparisons: _Comparisons) 
             comparisons.append((united.parameters, _TEXT))
             return _NUMBER
         case "timestamp" | "duration" | "type", _:  # Their results are not compared as written.
-            return Operand()
+            return Operand(is_computed=True)
         case "string" | "int" | "uint" | "double" | "bool", _:
             kinds = frozenset([_KINDS_BY_TYPE.get(node.text, "number")])
-            return Operand(kinds, parameters=united.parameters)
-    return united
+            return Operand(kinds, parameters=united.parameters, is_computed=True)
+    return united if node.kind == "list" else replace(united, is_computed=True)
 
 
 def _unite_operands(operands: Iterable[Operand]) -> Operand:
@@ -111,4 +119,5 @@ def _unite_operands(operands: Iterable[Operand]) -> Operand:
         tuple(literal for item in items for literal in item.literals),
         frozenset(name for item in items for name in item.parameters),
         tuple(bound for item in items for bound in item.bounds),
+        any(item.is_computed for item in items),
     )

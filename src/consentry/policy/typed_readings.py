@@ -99,6 +99,9 @@ class _Converter:
         if value is None or _get_key(value) in self._literal_keys:
             return []
         readings = {_get_key(item): item for item in self._iter_readings(value)}
+        if not self._compared.is_computed and not self._compared.parameters:
+            # Like `value`, any other reading is unequal to each literal.
+            return [item for key, item in readings.items() if key in self._literal_keys]
         return [item for key, item in readings.items() if key != _get_key(value)]
 
     def _iter_readings(self, value: Any) -> Iterator[Any]:

@@ -71,6 +71,7 @@ CASES = [
     ("{} == 'AB'", "digest = $p", [r"\x41B", r"\x41\x42"], "AC"),
     (r"{} == '\\x41B'", "digest = $p", ["AB", r"A\x42"], "AC"),
     ("{}.startsWith('A')", "digest = $p", [r"\x41B"], r"\x42B"),
+    ("[{}].map(i, string(i) + 'x') == ['42x']", "id = $p", ["042"], "7"),
     ("{} == 0.1", "rate = $p", ["0.100000001", Decimal("0.100000001")], 0.2),
     ("{} == 1.5", "amount = $p", ["1.504", "1.495"], "1.51"),
     ("{}.startsWith('aaaaaaaa-')", "device = $p", [UUID.upper(), UUID.replace("-", "")], "b"),
@@ -250,7 +251,14 @@ def test_statement_that_does_not_bind_may_convert_to_any_declared_type():
     assert {"BIGINT", "UUID"} <= {*find_parameter_conversions(contract.computation)["p"]}
 
 
-def test_parameter_count_has_no_other_reading():
+@pytest.mark.parametrize(
+    "when",
+    [
+        "size(contract.parameters) > 12",
+        "contract.parameters.exists(k, contract.parameters[k] in ['4711', 'DE'])",
+    ],
+)
+def test_many_parameters_have_no_reading_that_the_rule_cannot_distinguish(when):
     contract = create_contract(values={f"p{index}": index for index in range(12)})
-    for policy in list_policies("size(contract.parameters) > 12"):
+    for policy in list_policies(when):
         assert get_action(contract, policy) == "approve"

@@ -59,6 +59,7 @@ def test_implicit_conversion_of_text_is_refused(condition):
         "codes::INTEGER[] = [1]",
         "codes = ['1'] OR codes = []",
         "len(list_filter(codes, lambda code: code::INTEGER = 1)) > 0",
+        "list_contains(list_transform(codes, lambda code: code::INTEGER), 1)",
         "party = {'id': '1', 'age': 2}",
         "(details->>'id')::INTEGER = 1",
         "json_extract_string(account, 'a') LIKE 'é%'",
