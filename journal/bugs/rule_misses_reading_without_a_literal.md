@@ -10,7 +10,7 @@
   Two parameters that a rule compares with each other are also compared as numbers.
   If a reading changes the outcome, the contract goes to review, and a run that no officer sees is refused. Decimals stay exact until CEL receives them.
 - **Cost:** CPU time per evaluation of one rule: 0.25 to 0.45 ms for a scalar, and 21 to 88 ms for a list of 5,000 integers (means of 20, on a busy machine).
-  Digits with leading zeros go to review under a pattern or a length that needs them, unless the SQL compares them directly with a text column.
+  Digits with leading zeros go to review under a pattern or a length that needs them, if [the SQL converts them](guessed_parameter_types_misjudge_rules.md).
 - **Test:** `tests/unit/policy/test_typed_readings.py`, which first checks in DuckDB that each value selects the row
 - **Failed attempts:** Rejected without building them: converting to every type sends 42 to review under `== 42`, since `"42"` differs; and dropping leading zeros
   whatever the column's type sends every such account to review under `matches('^[0-9]{10}$')`.

@@ -262,3 +262,11 @@ def test_many_parameters_have_no_reading_that_the_rule_cannot_distinguish(when):
     contract = create_contract(values={f"p{index}": index for index in range(12)})
     for policy in list_policies(when):
         assert get_action(contract, policy) == "approve"
+
+
+@pytest.mark.xfail(strict=True, reason="2^9 combinations of readings exceed the limit of 256")
+def test_pattern_over_nine_number_parameters_approves():
+    contract = create_contract(values={f"p{index}": index for index in range(9)})
+    when = "contract.parameters.exists(k, string(contract.parameters[k]).startsWith('4111'))"
+    for policy in list_policies(when):
+        assert get_action(contract, policy) == "approve"
