@@ -1,17 +1,10 @@
 """An identity.json that was saved during `revoke-node`, on real processes."""
 
-import pytest
-
 from consentry.node.member_directory import MemberDirectory
 from tests.integration.operations.test_keys import change_keys
 from tests.support.production import Bank
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="The restored identity.json still lists the index as revoked",
-)
 def test_identity_of_an_interrupted_revocation_does_not_revoke_the_replacement(tmp_path):
     with Bank(tmp_path, "bank_a", 3) as bank:
         bank.start_nodes()
