@@ -9,7 +9,6 @@ from consentry.consent.contracts import get_contract_key
 from consentry.consent.messages import RequestApproval
 from consentry.consent.permits.open_permits import PERMIT_GROUP
 from consentry.escrow.messages import ExecuteRun
-from consentry.membership import upgrades
 from consentry.model.encoding import decode
 from consentry.transport.hedging import call_member
 from consentry.wire.consent import Approval
@@ -112,15 +111,6 @@ def test_permit_that_a_purge_refuses_occupies_no_running_slot(replicated_members
             assert (await wait_for_outcome(workload, analyst)).state == "ready"
 
     run_simulation(run_scenario())
-
-
-def test_member_with_a_node_of_0_6_0_keeps_the_purged_pin(monkeypatch):
-    async def run_scenario():
-        async with start_workload(0) as workload:
-            return await wait_for_outcome(workload, await purge_while_waiting(workload))
-
-    monkeypatch.setattr(upgrades, "VERSION", "0.6.0")
-    assert run_simulation(run_scenario()).reason == "input_unavailable"
 
 
 def test_run_that_has_released_rows_is_not_pinned_again():
@@ -231,11 +221,10 @@ def test_backlog_that_waits_for_a_byte_quota_continues_after_a_purge():
     assert run_simulation(run_scenario()) == ["ready"] * 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the silent node may run 0.6.0")
 def test_pinned_run_continues_after_a_purge_while_a_node_is_down():
     async def run_scenario():
         async with start_workload(0, (OWNER,)) as workload:
             workload.world.list_machines(OWNER)[-1].crash()
             return await wait_for_outcome(workload, await purge_while_waiting(workload))
 
-    assert run_simulation(run_scenario()).reason != "input_unavailable"
+    assert run_simulation(run_scenario()).state == "ready"

@@ -9,13 +9,10 @@ from collections.abc import Awaitable, Callable
 from consentry.consent.contracts import SignedContract
 from consentry.consent.permits.open_permits import PERMIT_GROUP
 from consentry.consent.resources.ledger import LedgerResources
-from consentry.consent.resources.peers import PeerResources
 from consentry.ledger.interface import CLOSED_PREFIX, Record
-from consentry.membership.upgrades import GetRelease
 from consentry.model.encoding import decode
 from consentry.model.errors import UnavailableError
 from consentry.protocol.issuing import get_purge_key
-from consentry.runtime.tasks import gather_or_cancel
 from consentry.wire.records import (
     AUDIT_TOPIC,
     PermitRecord,
@@ -27,7 +24,7 @@ from consentry.wire.records import (
 
 # A `created_at` that is further ahead would extend the limit on `valid_for`.
 CLOCK_SKEW_SECONDS_MAX = 3600.0
-_POLL_TIMEOUT_SECONDS = 2.0
+_REPIN_VERSION = 7
 
 
 def _get_repin_key(contract_id: str, slot: int, number: int) -> str:
@@ -52,16 +49,18 @@ async def find_pin(
     return pin
 
 
-async def is_replaceable(resources: PeerResources, entry: SignedContract, pin: SlotRecord) -> bool:
+async def is_replaceable(
+    resources: LedgerResources, entry: SignedContract, pin: SlotRecord
+) -> bool:
     """Return whether the run of the purged `pin` can continue on other snapshots."""
     if entry.contract.attached_runs:  # Their rows cannot be computed again.
         return False
     is_used, _ = await _read_usage(resources, entry, pin.run_id)
-    return not is_used and await _are_nodes_upgraded(resources)
+    return not is_used and await _is_upgrade_finalized(resources)
 
 
 async def replace_purged_pin(
-    resources: PeerResources,
+    resources: LedgerResources,
     entry: SignedContract,
     slot: int,
     pin: SlotRecord,
@@ -111,12 +110,10 @@ async def _read_usage(
     return False, len(closures) < len(permits)
 
 
-async def _are_nodes_upgraded(resources: PeerResources) -> bool:
-    """A purge at a node of release 0.6.0 would stop only the executions of a first pin."""
-    nodes = resources.environment.roster.get_member(resources.member).node_ids
-    calls = (resources.transport.call(node, GetRelease(), _POLL_TIMEOUT_SECONDS) for node in nodes)
-    try:
-        releases = await gather_or_cancel(calls)
-    except UnavailableError:
-        return False
-    return not any(item.release == "0.6.0" for item in releases)
+async def _is_upgrade_finalized(resources: LedgerResources) -> bool:
+    """A purge at a node of version 6, also after a rollback, stops no execution of a later pin."""
+    versions = resources.versions
+    return (
+        versions.get_active_version() >= _REPIN_VERSION
+        or await versions.read_active_version() >= _REPIN_VERSION
+    )

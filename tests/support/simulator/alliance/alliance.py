@@ -12,7 +12,6 @@ from nacl.exceptions import BadSignatureError
 
 from consentry.consent.messages import FenceAttempts, StopAttempts
 from consentry.escrow.admission import EscrowLimits
-from consentry.membership.upgrades import GetRelease, Upgrades
 from consentry.membership.versions import MemberVersions
 from consentry.node.roster_store import RosterStore
 from consentry.node.services import Services
@@ -92,8 +91,6 @@ class AllianceMachine(ClockMachine):
 
         ledger.revoke_all = revoke_observed
         MemberVersions(self.environment, ledger).record_initial_version(not world.is_upgrading)
-        upgrades = Upgrades(self.environment, self.transport, ledger)
-        self.transport.register(GetRelease, upgrades._handle_get_release)
         self.roster_store = RosterStore(self.environment, self.transport, ledger)
         self.roster_store.load_local()
         self.signer = _ObservedSigner(self)

@@ -44,7 +44,7 @@ class Checker:
         self._signing_times = {}  # By contract id
         self._pins = {}  # (contract id, run id, approver) -> snapshots
         self.purged_snapshots = set()  # (owner, snapshot id), from the start of its purge
-        self._released_pins = set()  # The keys of `_pins` under which anything has left
+        self._released_pins = set()  # The keys of `_pins` under which anything left or was read
         self._attempts = {}  # Attempt id -> (attempt, step and time of its first permit request)
         self._issuers = defaultdict(set)  # By attempt id
         self.has_foreign_reference = False  # Some transaction names another owner's account
@@ -100,6 +100,10 @@ class Checker:
         requester = self.contracts[run.contract_id].requester
         is_started = (*key[:2], requester) in self._pins or requester == self.dishonest_member
         self._require(is_started, "P1", f"{key} names a run that its requester did not start")
+
+    def _mark_pins_used(self, attempt, slices):
+        """The rows of a saved step reach a computation without a release."""
+        self._released_pins.update((attempt.contract_id, attempt.run_id, s.owner) for s in slices)
 
     def _is_purged(self, member, snapshots):
         return any((member, name) in self.purged_snapshots for name in snapshots.values())
@@ -262,6 +266,7 @@ class Checker:
         shares = set()
         for item in stage.inputs:
             slices = [piece for rows in inputs[item.name] for piece in rows.slices]
+            self._mark_pins_used(attempt, slices)
             if item.distribution == "broadcast":
                 derived = Derived(attempt.contract_id, attempt.run_id, tuple(slices), (), 0)
                 self.check_complete(derived, flow, {piece.table for piece in slices} or ["?"])
@@ -279,6 +284,7 @@ class Checker:
             [item.table for item in contract.computation.tables if item.owner != "attached"],
         )
         self._check_unpurged(derived.slices + derived.attached_slices, start_step, flow)
+        self._mark_pins_used(attempt, derived.slices)
         is_reduced = any(item.is_matched for item in derived.slices)
         self._world.counts["computations on matching rows"] += is_reduced
         is_exact = not (is_reduced and self.has_foreign_reference)

@@ -304,7 +304,7 @@ STANDING_SCENARIOS = (
 
 _VERIFY = "policy.children:verify_child"
 _CHILDREN = "consent.approval.children:Children"
-# As a member does while one of its nodes is down
+# As a member does until it finalizes protocol version 7
 _KEEP_PURGED_PIN = Edit("consent.approval.pins:is_replaceable", "not is_used", "False")
 _CLAIM = f"{_CHILDREN}._claim_slot"
 
