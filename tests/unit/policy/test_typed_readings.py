@@ -94,6 +94,10 @@ CASES = [
         datetime(2026, 2, 1, 9),
     ),
 ]
+OPAQUE_STATEMENT = (
+    "WITH RECURSIVE c(k, v, w) USING KEY (k, max(w) AS v) AS "
+    "(SELECT id, amount, amount FROM t WHERE {} UNION ALL FROM c WHERE false) FROM c"
+)
 # Each converts the text `$p` to a number.
 CONVERTING_STATEMENTS = [
     "WITH c(account) AS (SELECT id FROM t) FROM c WHERE account = $p",
@@ -114,6 +118,7 @@ CONVERTING_STATEMENTS = [
     "SELECT id FROM t WHERE id = from_json($p, '\"BIGINT\"')",
     "SELECT id FROM t WHERE list_filter([$p], lambda v: v = id) != []",
     "SELECT id FROM t WHERE list_filter(ids, lambda v: v = $p::BIGINT) != []",
+    *(OPAQUE_STATEMENT.format(item) for item in ("id = $p", "id = trim($p)")),
     "SELECT id FROM t ORDER BY id = $p DESC LIMIT 1",
     "SELECT count(*) FILTER (id = $p) FROM t",
     "SELECT count(*) OVER (PARTITION BY id = $p) FROM t",
@@ -219,6 +224,7 @@ def test_two_parameters_are_also_compared_as_numbers(test, matching_values, othe
         "SELECT sum(amount) FROM t WHERE $p IN (account, country) AND is_staff",
         "SELECT sum(amount) FROM t WHERE left(account, 6) = $p OR substr(account, 2) = $p",
         "SELECT sum(amount) FROM t WHERE account LIKE $p || '%' AND id > 0.5",
+        OPAQUE_STATEMENT.format("account = $p"),
         "SELECT sum(amount) FROM t WHERE coalesce(account, country) = $p",
         "SELECT sum(amount) FROM t WHERE list_contains([$p], account) AND is_staff",
         "SELECT sum(amount) FROM t WHERE strpos(account, $p) > 0.5",

@@ -84,7 +84,7 @@ class _ConversionTracer:
         try:
             operators = relations.list_relations([convert_plan(bound.plan, bound.tables)])
         except UnsupportedError:
-            operators = [bound.root]
+            operators = relations.list_relations([bound.root])
         recursions = None
         while recursions != self._recursions:
             recursions = dict(self._recursions)
