@@ -20,7 +20,7 @@ An entry there that is marked "Superseded" concerns the general group check. A q
 | Escrow | [sandbox](sandbox.md), [compute](compute.md), [escrow-rewrites](escrow-rewrites.md), [placement](placement.md), [admission](admission.md), [job-limits](job-limits.md), [memory-budget](memory-budget.md), [exchange](exchange.md), [stage-cpu](stage-cpu.md), [slow-nodes-in-stages](slow-nodes-in-stages.md), [bucket-encoding](bucket-encoding.md) | [escrow-slots](escrow-slots.md), [partitioned-joins](partitioned-joins.md) |
 | Nodes and network | [transport](transport.md), [partial-failures](partial-failures.md), [load-is-not-a-fault](load-is-not-a-fault.md), [client-failover](client-failover.md), [overload](overload.md), [run-queue](run-queue.md), [cost-of-waiting](cost-of-waiting.md), [lookup-cost](lookup-cost.md), [control-plane-floors](control-plane-floors.md), [control-plane](control-plane.md), [wave-control-plane](wave-control-plane.md), [submission-bursts](submission-bursts.md), [waiting-runs-at-an-owner](waiting-runs-at-an-owner.md), [cold-members](cold-members.md), [idle-memory](idle-memory.md), [background-calls](background-calls.md), [growth-sites](growth-sites.md), [load-sites](load-sites.md) | |
 | Interfaces | [interfaces](interfaces.md), [sqlalchemy-floats](sqlalchemy-floats.md), [webhooks](webhooks.md), [console](console.md), [resumed-downloads](resumed-downloads.md), [reported-states](reported-states.md), [long-history](long-history.md), [local-alliance](local-alliance.md), [acceptance](acceptance.md) | |
-| Structure | [source-layout](source-layout.md), [task-graph](task-graph.md), [invalidation](invalidation.md), [data-plane-constants](data-plane-constants.md), [manual](manual.md) | |
+| Structure | [source-layout](source-layout.md), [task-graph](task-graph.md), [invalidation](invalidation.md), [data-plane-constants](data-plane-constants.md), [manual](manual.md), [manual-conflicts](manual-conflicts.md) | |
 | Correctness | [promises](promises.md), [restored-checks](restored-checks.md), [long-fault-runs](long-fault-runs.md), [old-alliance-limits](old-alliance-limits.md), [fault-testing](fault-testing.md), [simulation](simulation.md), [differential-testing](differential-testing.md), [mechanism-pairs](mechanism-pairs.md), [review](review.md), [second-review](second-review.md), [library-assumptions](library-assumptions.md), [fault-run-coverage](fault-run-coverage.md), [independent-check-0.6](independent-check-0.6.md) | |
 | Upgrades | [versions](versions.md), [release-0.6](release-0.6.md), [checks-after-the-fixes](checks-after-the-fixes.md) | |
 | Measurements | [full-size-workload](full-size-workload.md), [workload-with-literals](workload-with-literals.md), [full-size-results](full-size-results.md), [full-size-0.6](full-size-0.6.md), [full-size-queues](full-size-queues.md), [one-machine-results](one-machine-results.md), [one-machine-0.6](one-machine-0.6.md), [figures-0.3.0](figures-0.3.0.md), [baseline](baseline.md), [roofline](roofline.md), [data-plane-floors](data-plane-floors.md), [ablations](ablations.md), [removed-mechanisms](removed-mechanisms.md), [real-machines](real-machines.md), [targets](targets.md) | [benchmark-method](benchmark-method.md) |
