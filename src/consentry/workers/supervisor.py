@@ -77,6 +77,7 @@ class _Entry:
     cpu_seconds: float = 0.0
     checked_at: float = -math.inf
     checked_cpu_seconds: float = 0.0
+    has_displaced_job: bool = False  # A smaller job was restarted for this stream's disk space
 
 
 class _DiskContentionError(PreemptedError):
@@ -222,9 +223,11 @@ class Supervisor:
         """Restart the first job of `large` after the others, since any of them may be endless.
 
         Return False if there is no such job or no other, or if its requester has no restart left.
+        A stream cannot restart, and displaces one job only, since it may be the endless one.
         """
         victim = next((activity for activity in large if activity.job is not None), None)
-        if victim is None:
+        largest = self._entries[large[0]]
+        if victim is None or largest.has_displaced_job:
             return False
         start_time = now - self._config.job_timeout_seconds
         self._disk_restarts = [item for item in self._disk_restarts if item[1] > start_time]
@@ -239,6 +242,7 @@ class Supervisor:
             return any(entry.grown_at > idle_time for entry in entries)
 
         _logger.warning("restarting a worker for disk space: requester=%r", victim.requester)
+        largest.has_displaced_job = victim is not large[0]
         self._disk_restarts.append((victim.requester, now))
         self._stop_activity(victim, _DiskContentionError(has_writers))
         return True

@@ -131,3 +131,10 @@ def test_endless_job_is_refused_although_other_jobs_always_write(run_writers):
     others = {f"job_{index}": (5 * index, 2, 200) for index in range(40)}
     outcomes = run_writers(endless=(0, 20, math.inf), **others)
     assert outcomes == {"endless": (False, 5)} | dict.fromkeys(others, (True, 1))
+
+
+def test_oversized_stream_displaces_at_most_one_job(run_writers):
+    jobs = {f"job_{index}": (0, 1, 150) for index in range(4)}
+    outcomes = run_writers(stream=(0, 12, math.inf), **jobs)
+    assert outcomes.pop("stream") == (False, 1)
+    assert sorted(outcomes.values()) == [(True, 1)] * 3 + [(True, 2)]
