@@ -1,9 +1,9 @@
-# After an upgrade, a revocation waited for a scan of all approvals
+# Open: during an upgrade, a revocation can wait for a scan of all approvals
 
 - **Found by:** a model-run test of an upgrade with 90,000 approvals, where the check of a purpose took 21 s.
-- **Symptom:** A purpose that only a node of 0.6.0 had approved was recorded only after that scan.
-- **Cause:** The check for misspelled scopes reads an index that 0.6.0 does not write, and first completed it.
-- **Fix:** The check waits 0.5 s for the scan. After that, the revocation is recorded and takes effect unchecked. Only its reply waits for the scan, and reports no covered contract if nothing matches.
-- **Cost:** Until the scan after `upgrade finalize` has ended, a member with many approvals revokes a misspelled scope in advance, instead of refusing it. A copy of the request at another node may have no report.
-- **Test:** `tests/simulation/alliance/test_backlog_cost.py::test_revocation_during_an_upgrade_precedes_the_scan`
-- **Rejected:** Refusing after the record, since a refused request must have no effect. Replying without the scan, since an officer would take a misspelled scope for revoked.
+- **Symptom:** A purpose that only a node of 0.6.0 has approved is recorded only after that scan. `--in-advance` skips the check.
+- **Cause:** The check for misspelled scopes reads an index that 0.6.0 does not write, and first completes it. The wait ends for good with the scan that follows `upgrade finalize`.
+- **Failed attempt:** The check waited 0.5 s, and the revocation was then recorded unchecked. With 9,000 approvals, a model-run test then got `acknowledged` for a misspelled purpose, six times of six,
+  while the intended one stayed in use. That is worse than the wait, so it was undone.
+- **Rejected:** Refusing after the record. A refused request must have no effect, and a copy of the request at another node would still acknowledge it.
+- **Test:** `tests/simulation/alliance/test_backlog_cost.py::test_revocation_during_an_upgrade_is_quick_or_refused`, with an expected failure

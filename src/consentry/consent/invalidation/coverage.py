@@ -60,7 +60,6 @@ _SCANNING_REPORT_COUNT_MAX = 4  # At once, so that their pages delay no other re
 # `submit` returns before the proposal reaches the approvers. The sum is below the time after which
 # a client repeats an unrecorded revocation at another node.
 _ARRIVAL_DELAYS_SECONDS = (0.05, 0.1, 0.25, 0.6)
-_INDEXING_TIMEOUT_SECONDS = 0.5  # How long a scan after an upgrade may delay a revocation's record
 
 
 class Coverage:
@@ -74,42 +73,28 @@ class Coverage:
     def start(self) -> None:
         self._index.start()
 
-    async def check_scope(self, scope: Scope, *, is_in_advance: bool) -> bool:
-        """Raise `NotFoundError` if `scope` matches nothing, unless `is_in_advance` is set.
-
-        Return False if only a long scan could tell. `is_unused` then follows the revocation.
-        """
+    async def check_scope(self, scope: Scope, *, is_in_advance: bool) -> None:
+        """Raise `NotFoundError` if `scope` matches nothing, unless `is_in_advance` is set."""
         member = self._resources.member
         if scope == Scope("counterparty", member):
             raise InvalidRequestError(f"{member} is not a counterparty of itself")
         if is_in_advance or await self._is_known(scope):
-            return True
+            return
         if scope.kind in ("contract", "purpose"):
             for delay_seconds in _ARRIVAL_DELAYS_SECONDS:
                 await asyncio.sleep(delay_seconds)
                 if await self._is_known(scope):
-                    return True
+                    return
         if scope.kind in (*INDEXED_SCOPE_KINDS, "retention"):
-            # At a member that has indexed every approval, the scan can only confirm the refusal.
-            is_upgraded = self._index.has_run_older_version()
-            try:
-                async with asyncio.timeout(_INDEXING_TIMEOUT_SECONDS if is_upgraded else None):
-                    await self._index.add_missing_records()
-            except TimeoutError:
-                return False
+            await self._index.add_missing_records()
             if await self._is_known(scope):
-                return True
+                return
         names = await self._list_declared_names(scope)
         hint = f" ({suggest_name(scope.name, names)})" if names else ""
         raise NotFoundError(
             f"{scope} matches no contract, rule or template of {member}{hint}; nothing was "
             "revoked. To block its future use, revoke it in advance (in_advance, --in-advance)"
         )
-
-    async def is_unused(self, scope: Scope) -> bool:
-        """Return whether no approval or review has `scope`. This may scan them all."""
-        await self._index.add_missing_records()
-        return not await self._is_indexed(scope)
 
     async def create_report(
         self, target: ScopeGeneration, on_page: Callable[[], object]
@@ -205,9 +190,6 @@ class Coverage:
             return True
         if scope.kind in MEMBER_SCOPE_KINDS:
             return scope.name in resources.environment.roster.former_members
-        return await self._is_indexed(scope)
-
-    async def _is_indexed(self, scope: Scope) -> bool:
         if scope.kind == "retention":  # Escrows may still hold the outputs of a dropped table.
             scope = Scope("table", scope.name)
         return scope.kind in INDEXED_SCOPE_KINDS and await self._index.is_used(scope)

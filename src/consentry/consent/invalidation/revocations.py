@@ -57,8 +57,6 @@ class _Request:
     task: asyncio.Task[RevocationStatus] = field(init=False)
     record: Record | None = None  # Set once the revocation is decided
     invalidation: Invalidation | None = None  # Set once the request's generation is confirmed
-    is_scope_checked: bool = True  # See `Coverage.check_scope`
-    is_scanning: bool = False  # The revocation is acknowledged, and only its report is missing
 
 
 class Revocations:
@@ -112,9 +110,6 @@ class Revocations:
             self._remove_request(key, request)
             return request.task.result()
         member = self._resources.member
-        if request.is_scanning:
-            reason = f"{member} is still checking whether {scope} matches any contract"
-            raise RevocationPendingError(True, (member,), (reason,))
         waiting_for, reasons = self._invalidator.describe_wait(request.invalidation)
         if not waiting_for:
             is_recorded = bool(request.invalidation and request.invalidation.closer)
@@ -142,8 +137,7 @@ class Revocations:
 
         async def create_revocation() -> Record:
             check = self._coverage.check_scope(scope, is_in_advance=is_in_advance)
-            is_checked, (target, last_record) = await asyncio.gather(check, self._read_scope(scope))
-            request.is_scope_checked &= is_checked
+            _, (target, last_record) = await asyncio.gather(check, self._read_scope(scope))
             repetition_count = 0
             if last_record is not None and last_record.key == target.revocation_key:
                 # Its key follows that of any reinstatement that is based on the last revocation.
@@ -168,12 +162,7 @@ class Revocations:
                 await asyncio.shield(invalidation.task)
             status = await self._describe(record)
             outcome.close_intents()  # The call that returns `status` may have another `outcome`.
-            covered = await report.wait_for_result()
-            if covered is None and not request.is_scope_checked:
-                request.is_scanning = True  # An officer must learn of a misspelled scope.
-                if await self._coverage.is_unused(scope):
-                    covered = RevocationPreview(0, (), 0, 0, ())
-            if covered is None:
+            if (covered := await report.wait_for_result()) is None:
                 return status
             permit_count = invalidation.permit_count if invalidation else 0
             return replace(status, covered=replace(covered, open_permit_count=permit_count))

@@ -19,7 +19,6 @@ from consentry.wire.records import (
     ESCROW_USE_TOPIC,
     CoverageRecord,
     ReviewRecord,
-    get_sequence_key,
 )
 from consentry.wire.versions import ACTIVE_VERSION_PREFIX
 
@@ -54,13 +53,6 @@ class ScopeIndex:
         """Return whether an approval or review with `scope` was still unexpired today."""
         records = await self._resources.ledger.read_last([get_scope_use_prefix(scope)])
         return any(item.time > self._resources.environment.get_time() for item in records.values())
-
-    def has_run_older_version(self) -> bool:
-        """Return whether nodes of this member may have approved contracts without indexing them."""
-        keys = (get_sequence_key(ACTIVE_VERSION_PREFIX, item) for item in range(_INDEX_VERSION))
-        return self._resources.versions.get_active_version() < _INDEX_VERSION or any(
-            map(self._resources.ledger.get_local, keys)
-        )
 
     async def add_missing_records(self) -> None:
         """Scan the approvals and reviews, unless a scan has followed the last node of version 6."""
