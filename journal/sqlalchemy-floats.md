@@ -11,7 +11,12 @@ SQLAlchemy cannot tell the dialect which operands are FLOAT: it gives an express
 | **Adapt only beside a reflected column** | Chosen. The catalog states that type, and `Column.info` carries it through aliases, subqueries and unions |
 
 The wrong guess was that one more case would complete the rewriting: each of its extensions brought a new wrong answer.
-Every other operand now gives what the driver gives for the same SQL, which a seeded test checks with 600 comparisons over 13 column types.
+Outside `IN` lists, every other operand now gives what the driver gives for the same SQL, which a seeded test checks with 600 comparisons over 13 column types.
 
 The cost is that `abs(weight) == 0.1` and a column that is only declared need `cast(0.1, REAL)`, as in release 0.6.0.
+A second wrong guess was that this also held for `in_`. Release 0.6.0 wrote its items as plain literals, which are decimals, and so matched any FLOAT.
+Lists have those decimals again, unless every column of the operand is text or is reflected with another type, and it has no cast to a float: those would be rounded, or could overflow.
+An item of 2^53 or more also makes the list decimals, which keeps integers exact. As in 0.6.0, a float that prints with an exponent makes the whole list DOUBLE.
+DuckDB's casts of about 4,000 random decimals to FLOAT and DOUBLE were all exact. One decimal stays a parameter, so that the node refuses an untyped text column.
+
 A parameter has one value, so one that a FLOAT column shares with another use is refused.

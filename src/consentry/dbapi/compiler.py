@@ -5,6 +5,8 @@ import re
 from collections.abc import Iterable
 from contextvars import ContextVar
 from dataclasses import dataclass, field
+from decimal import Decimal
+from operator import is_not
 from typing import Any
 
 from sqlalchemy import exc, type_coerce, types
@@ -194,10 +196,10 @@ class Compiler(base.PGCompiler):
         operand, expansion = self._operands.get(parameter.key), _expansion.get()
         operand_type = types.NullType() if operand is None else get_storage_type(operand.type)
         processor = parameter.type._cached_bind_processor(self.dialect)
-        converted = values.convert_items(
+        processed = values.convert_items(
             list(map(processor, items)) if processor else items, operand_type
         )
-        converted = floats.adapt_items(converted, self._catalog_types.get(parameter.key, [None])[0])
+        converted = floats.adapt_items(processed, self._catalog_types.get(parameter.key, [None])[0])
         is_short = len(items) <= _ITEM_PARAMETER_COUNT_MAX
         # Only a literal or a parameter of its own takes the type of an operand that SQLAlchemy does
         # not know. In `text()`, a long list stays a parameter, which a tokenized column needs.
@@ -211,13 +213,24 @@ class Compiler(base.PGCompiler):
             return [(name, converted)], f"${name}"
         if (
             is_short
+            and not (processor and any(map(is_not, processed, converted)))
             and all(map(values.is_parameter, converted))
             and expansion.reserve_parameters(len(items), 0)
         ):
             # SQLAlchemy applies `processor` to each binding.
             bindings, _ = expand(name, parameter, items if processor else converted, **options)
             return bindings, f"({', '.join(f'${key}' for key, _ in bindings)})"
-        return [], f"({', '.join(map(values.format_literal, converted))})"
+        bindings, texts = [], list(map(values.format_literal, converted))
+        index = next((i for i, item in enumerate(processed) if isinstance(item, float)), None)
+        if (
+            index is not None
+            and isinstance(converted[index], Decimal)
+            and not processor
+            and expansion.reserve_parameters(1, 0)
+        ):
+            # Decimals would round a text operand, which the node refuses only beside a parameter.
+            bindings, texts[index] = [(name, converted[index])], f"${name}"
+        return bindings, f"({', '.join(texts)})"
 
     def _format_rows(self, parameter: Any, rows: Any) -> str:
         """Return the SQL of an `IN` list of tuples."""

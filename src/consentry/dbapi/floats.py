@@ -1,7 +1,8 @@
 """Compares a Python float with a reflected column in that column's type.
 
 Beside any other operand it is a DOUBLE, as through the driver, since SQLAlchemy's type of an
-expression may differ from DuckDB's. See journal/sqlalchemy-floats.md.
+expression may differ from DuckDB's. In an `IN` list of an operand that may be a FLOAT, it is a
+decimal, which DuckDB converts to the operand's type. See journal/sqlalchemy-floats.md.
 """
 
 import math
@@ -13,12 +14,14 @@ from typing import Any
 
 import numpy
 from sqlalchemy import Column, exc, types
-from sqlalchemy.sql import operators
-from sqlalchemy.sql.expression import BindParameter, ColumnClause, Label, Tuple
+from sqlalchemy.sql import operators, visitors
+from sqlalchemy.sql.expression import BindParameter, Cast, ColumnClause, Label, TextClause, Tuple
 
+from consentry.dbapi.arithmetic import get_storage_type
 from consentry.dbapi.values import convert_value
 
 CATALOG_TYPE_KEY = "consentry_type"  # In the `info` of a reflected column
+_NON_FLOAT_TYPE = "NOT FLOAT"  # Stands for the catalog type of an expression that is no FLOAT
 _DOUBLE_INTEGER_MAX = 2**53
 _INTEGER_TYPE_PATTERN = re.compile("U?(TINYINT|SMALLINT|INTEGER|BIGINT)")
 _INTEGER_MAX = 2**64  # Of those types
@@ -55,7 +58,21 @@ def get_catalog_type(operand: Any) -> str | None:
 
 def list_catalog_types(operand: Any) -> list[str | None]:
     """Return the `get_catalog_type` of each field of a tuple, or of a scalar `operand`."""
-    return list(map(get_catalog_type, operand.clauses if isinstance(operand, Tuple) else [operand]))
+    return [
+        get_catalog_type(item)
+        or (None if any(map(_may_be_float, visitors.iterate(item))) else _NON_FLOAT_TYPE)
+        for item in (operand.clauses if isinstance(operand, Tuple) else [operand])
+    ]
+
+
+def _may_be_float(element: Any) -> bool:
+    """Return whether `element` may bring a FLOAT into the expression that contains it."""
+    if isinstance(element, ColumnClause):
+        is_text = isinstance(element.type, types.String | types.JSON)
+        return not is_text and get_catalog_type(element) in ("FLOAT", None)
+    if isinstance(element, Cast):
+        return isinstance(get_storage_type(element.type), types.Float)
+    return isinstance(element, TextClause)
 
 
 def create_shared_parameter_error() -> exc.CompileError:
@@ -94,9 +111,9 @@ def _adapt_parameter(parameter: Any, operand: Any) -> Any:
 
 
 def adapt_items(items: Sequence[Any], catalog_type: str | None) -> list[Any]:
-    """Return the items of an `IN` list for an operand whose `get_catalog_type` is `catalog_type`.
+    """Return the items of an `IN` list for an operand with that `list_catalog_types` entry.
 
-    One float makes every item a DOUBLE, so a list in which that would change an item is refused.
+    One DOUBLE makes every item a DOUBLE, so a list in which that would change an item is refused.
     """
     if catalog_type == "DOUBLE" or not any(isinstance(item, float) for item in items):
         return list(items)
@@ -105,11 +122,21 @@ def adapt_items(items: Sequence[Any], catalog_type: str | None) -> list[Any]:
         return list(map(_round_to_float32, numbers))
     if _INTEGER_TYPE_PATTERN.fullmatch(catalog_type or ""):
         return list(map(_convert_for_integer_column, items))
-    if changed := next(filter(_is_changed_as_double, items), None):
+    # A decimal would round a text operand to its scale, and may overflow a wide DECIMAL.
+    is_large = any(isinstance(item, float) and abs(item) >= _DOUBLE_INTEGER_MAX for item in items)
+    changed = next(filter(_is_changed_as_double, items), None)
+    if (catalog_type is None or is_large or changed) and all(map(_has_decimal_form, items)):
+        return [Decimal(str(item)) if isinstance(item, float) else item for item in items]
+    if changed:
         raise exc.CompileError(
             f"a float in the IN list would round its item {changed!r}; pass no float beside it"
         )
     return list(items)
+
+
+def _has_decimal_form(value: Any) -> bool:
+    """A float that prints with an exponent is a DOUBLE, also as a literal."""
+    return not isinstance(value, float) or (math.isfinite(value) and "e" not in str(value))
 
 
 def _convert_for_integer_column(value: Any) -> Any:

@@ -2,6 +2,7 @@
 
 import operator
 import random
+import re
 from decimal import Decimal
 
 import duckdb
@@ -96,6 +97,14 @@ def create_comparison(generator, database, columns):
         return operand.between(*bounds), f"{sql} BETWEEN {low} AND {high}"
     items = generator.sample(numbers, 3) * generator.choice([1, 15])
     texts = ", ".join(format_number(item, column_type, is_item=True) for item in items)
+    may_be_float = column_type is None and (
+        "CAST" in template
+        or template in ("({a})", "({b})")
+        or any(TYPES[name] == "FLOAT" for name in re.findall(r"c\d+", sql))
+    )
+    is_large = column_type not in (*INTEGER_BITS, "FLOAT") and max(map(abs, items)) >= 2**53
+    if (may_be_float or is_large) and "e" not in str(items):
+        texts = ", ".join(map(str, items))
     return (operand.in_ if form == "IN" else operand.not_in)(items), f"{sql} {form} ({texts})"
 
 

@@ -143,10 +143,12 @@ def test_other_forms_of_in(connection, columns):
         (columns.flag.not_in([True]), [1]),
         (columns.weight.not_in([0.1]), [1, 2]),
         (cast(columns.score, Numeric(38, 2)).in_([Decimal("7.001"), 8]), [1]),
-        (func.abs(columns.weight).in_([ROWS[0]["weight"], 2.3] * 20), [0]),
+        (func.abs(columns.weight).in_([0.1, 2.3] * 20), [0, 1]),
+        (func.abs(columns.weight).in_([0.1, 0.30000000000000004]), [0]),
+        (func.abs(columns.weight).in_([ROWS[0]["weight"], 2.3] * 20), [0, 1]),
         (columns.weight.in_([Decimal("0.1"), 2.3]), [0, 1]),
         (sqlalchemy.tuple_(columns.weight, columns.id).in_([(0.1, 0), (1e-30, 1)]), [0]),
-        (sqlalchemy.column("weight", sqlalchemy.Float).in_([2.3, 0.5]), [2]),
+        (sqlalchemy.column("weight", sqlalchemy.Float).in_([2.3, 0.5]), [1, 2]),
         (sqlalchemy.tuple_(columns.weight, columns.id).in_([(0.1, 0), (2.3, 1)]), [0, 1]),
         (sqlalchemy.tuple_(columns.weight, columns.id).in_([(0.1, 0), (0.1 + 0.2, 1)]), [0]),
         (sqlalchemy.tuple_(columns.weight, columns.id).in_([(ROWS[1]["weight"], 1)]), [1]),
@@ -303,6 +305,42 @@ def test_long_list_of_floats_rounds_no_text(connection, columns):
     score = func.json_extract(func.json_object("score", columns.price), "$.score")
     condition = score.in_([0.3, None, *(index + 1.5 for index in range(400))])
     assert select_ids(connection, columns, condition) == []  # 0.285 has the one decimal 0.3.
+
+
+@pytest.mark.parametrize("repeat_count", [1, 300])
+def test_in_list_matches_an_operand_that_is_not_reflected(connection, columns, repeat_count):
+    class Percent(sqlalchemy.TypeDecorator):
+        impl, cache_ok = sqlalchemy.Float, True
+
+        def process_bind_param(self, value, dialect):
+            return value / 100
+
+    weight, items = sqlalchemy.column("weight", sqlalchemy.REAL), [0.1, 2.3] * repeat_count
+    parameter = bindparam("items", items, expanding=True)
+    for condition, expected_ids in [
+        (weight.in_(items), [0, 1]),
+        (weight.not_in(items), [2]),
+        (sqlalchemy.text("weight IN :items").bindparams(parameter), [0, 1]),
+        (func.coalesce(columns.weight, 0).in_(items), [0, 1]),
+        (cast(columns.ratio, sqlalchemy.REAL).in_(items), [0]),
+        (sqlalchemy.column("weight", Percent).in_([10.0] * repeat_count), [0]),
+        (sqlalchemy.tuple_(weight, columns.id).in_([(0.1, 0)] * repeat_count), [0]),
+        (sqlalchemy.column("ratio").in_([0.30000000000000004] * repeat_count), [1]),
+        (sqlalchemy.column("card").in_([CARD, 5.0] * repeat_count), [0]),
+        (func.abs(columns.serial).in_([float(2**53)] * repeat_count), [0]),
+    ]:
+        assert select_ids(connection, columns, condition) == expected_ids
+
+
+@pytest.mark.parametrize("repeat_count", [1, 300])
+def test_in_list_of_floats_is_refused_beside_untyped_text(connection, columns, repeat_count):
+    with pytest.raises(sqlalchemy.exc.ProgrammingError, match="would convert the text"):
+        select_ids(connection, columns, sqlalchemy.column("iban").in_([7.5] * repeat_count))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="1e30 makes every item a DOUBLE")
+def test_float_expression_matches_a_list_with_a_large_float(connection, columns):
+    assert select_ids(connection, columns, func.abs(columns.weight).in_([0.1, 1e30])) == [0]
 
 
 def test_tuple_of_a_float_column_equals_a_python_float(connection, columns):
