@@ -40,3 +40,21 @@ def test_total_applies_to_each_request_and_to_no_body(member):
             connection.request("GET", "/v1/user", body, headers)
             with connection.getresponse() as response:
                 assert (response.status, bool(response.read())) == (200, True)
+
+
+def test_total_applies_to_no_body_behind_a_declined_upgrade(member):
+    profile, body = member.get_profile(), b"a" * (4 << 20)
+    headers = "".join(f"{name}: {value}\r\n" for name, value in get_headers(profile).items())
+    start = REQUEST_LINES + headers.encode()
+    with closing(open_connection(profile)) as connection:
+        connection.connect()
+        connection.sock.sendall(
+            start
+            + b"Connection: Upgrade\r\nUpgrade: websocket\r\n\r\n"
+            + start
+            + b"Content-Length: %d\r\n\r\n%s" % (len(body), body)
+            + start
+            + b"Connection: close\r\n\r\n"
+        )
+        with connection.sock.makefile("rb") as responses:
+            assert responses.read().count(b"HTTP/1.1 200") == 3

@@ -42,6 +42,15 @@ class ClientConnection(web.RequestHandler):
         self._header_byte_count = 0
         super().connection_made(transport)
 
+    async def finish_response(
+        self, request: web.BaseRequest, resp: web.StreamResponse, start_time: float | None
+    ) -> tuple[web.StreamResponse, bool]:
+        """aiohttp parses the requests behind a declined `Upgrade` here, not in `data_received`."""
+        result = await super().finish_response(request, resp, start_time)
+        if self._messages:
+            self._latest_body = self._messages[-1][1]
+        return result
+
     def data_received(self, data: bytes) -> None:
         request_count, body_byte_count = self._request_count, self._latest_body.total_bytes
         super().data_received(data)
