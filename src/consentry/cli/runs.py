@@ -77,7 +77,10 @@ def _load_attachments(
 ) -> dict[str, Any]:
     if names := files.keys() & run_ids.keys():
         raise click.UsageError(f"--attach and --attach-run both name {min(names)}")
-    return files | {name: client.get_run(run_id) for name, run_id in run_ids.items()}
+    runs = {name: client.get_run(run_id) for name, run_id in run_ids.items()}
+    for attached_run in runs.values():
+        attached_run.wait()  # No timeout, since `EXIT_PENDING` means that a new run exists.
+    return files | runs
 
 
 def create_deadline(timeout_seconds: float | None) -> "Deadline":

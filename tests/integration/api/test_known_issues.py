@@ -12,6 +12,7 @@ from click.testing import CliRunner
 import consentry
 import consentry.dbapi
 from consentry.cli.main import main
+from consentry.cli.runs import REQUEST_TIMEOUT_SECONDS_MIN
 from tests.support.alliances import TIMEOUT_SECONDS, create_policy
 
 RULE = {**create_policy()["rules"][0], "allow_standing": True}
@@ -109,6 +110,24 @@ def test_timeout_option_covers_the_first_request(alliance, analyst, tmp_path, mo
     with pause_member(alliance, "bank_01", 10) as has_resumed:
         result = CliRunner().invoke(main, [command, *arguments, *options], catch_exceptions=False)
         assert (result.exit_code, has_resumed.is_set()) == (1, False), result.output
+
+
+def test_timeout_option_excludes_the_wait_for_an_attached_run(alliance, analyst, tmp_path):
+    attached_run = analyst.submit(create_contract(purpose="research"))
+    alliance.connect("bank_01", "officer").approve(attached_run.contract_id)
+    sql = "SELECT iban FROM bank_02.payments SEMI JOIN attached.earlier USING (iban)"
+    contract = create_contract(sql, purpose="research", title="follow-up")
+    (path := tmp_path / "contract.json").write_text(json.dumps(contract))
+    officer = alliance.connect("bank_02", "officer")
+    timer = threading.Timer(
+        REQUEST_TIMEOUT_SECONDS_MIN + 1, officer.approve, [attached_run.contract_id]
+    )
+    timer.start()
+    options = ["--timeout", "0", "--profile", str(alliance.get_profile_path("bank_01"))]
+    arguments = ["run", str(path), "--attach-run", f"earlier={attached_run.run_id}", *options]
+    result = CliRunner().invoke(main, arguments, catch_exceptions=False)
+    timer.join()
+    assert (result.exit_code, len(analyst.list_runs(search="follow-up"))) == (4, 1), result.output
 
 
 @pytest.mark.parametrize(
