@@ -19,4 +19,5 @@ Lists have those decimals again, unless every column of the operand is text or i
 An item of 2^53 or more also makes the list decimals, which keeps integers exact. As in 0.6.0, a float that prints with an exponent makes the whole list DOUBLE.
 DuckDB's casts of about 4,000 random decimals to FLOAT and DOUBLE were all exact. One decimal stays a parameter, so that the node refuses an untyped text column.
 
-A parameter has one value, so one that a FLOAT column shares with another use is refused.
+A parameter that a FLOAT column shares with another use is bound under two names; refusing it broke programs of 0.6.0.
+A shared list is expanded once, as decimals, and is refused only if a float has an exponent.

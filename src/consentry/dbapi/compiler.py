@@ -132,9 +132,8 @@ class Compiler(base.PGCompiler):
         earlier_names = self._catalog_types.setdefault(key, names)
         for index, (earlier, name) in enumerate(zip(earlier_names, names, strict=False)):
             if earlier != name:
-                if "FLOAT" in (earlier, name):
-                    raise floats.create_shared_parameter_error()
-                earlier_names[index] = None
+                has_float = not {"FLOAT", floats.MIXED_TYPE}.isdisjoint((earlier, name))
+                earlier_names[index] = floats.MIXED_TYPE if has_float else None
 
     def visit_expression_clauselist(self, clauselist: Any, **options: Any) -> Any:
         if clauselist.operator is operators.mul:
@@ -143,10 +142,18 @@ class Compiler(base.PGCompiler):
 
     def visit_bindparam(self, bindparam: Any, **options: Any) -> Any:  # type: ignore[override]
         """Leave the parentheses of an `IN` list to its expansion, since `IN $items` has none."""
-        sql = super().visit_bindparam(bindparam, **options)  # type: ignore[no-untyped-call]
         is_rounded = isinstance(bindparam.type, floats.Float32)
-        if self._is_rounded.setdefault(bindparam.key, is_rounded) != is_rounded:
-            raise floats.create_shared_parameter_error()
+        is_variant = not options.get("literal_binds") and (
+            self._is_rounded.setdefault(bindparam.key, is_rounded) != is_rounded
+        )
+        if is_variant:  # The rounded and the exact value have one key, but need two SQL names.
+            first_use = self.binds.get(bindparam.key, bindparam)
+            self.bind_names.pop(bindparam, None)
+            name = self._truncate_bindparam(bindparam)  # type: ignore[no-untyped-call]
+            self.bind_names[bindparam] = f"{name}__variant"
+        sql = super().visit_bindparam(bindparam, **options)  # type: ignore[no-untyped-call]
+        if is_variant:
+            self.binds[bindparam.key] = first_use
         is_plain_list = re.fullmatch(r"\(__\[POSTCOMPILE_\w+\]\)", sql) is not None
         is_wrapped = options.get("skip_bind_expression")
         if is_plain_list and not is_wrapped and bindparam in self.post_compile_params:

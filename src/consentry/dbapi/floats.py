@@ -21,6 +21,7 @@ from consentry.dbapi.arithmetic import get_storage_type
 from consentry.dbapi.values import convert_value
 
 CATALOG_TYPE_KEY = "consentry_type"  # In the `info` of a reflected column
+MIXED_TYPE = "MIXED"  # Of a list whose operands are a FLOAT column and one of another type
 _NON_FLOAT_TYPE = "NOT FLOAT"  # Stands for the catalog type of an expression that is no FLOAT
 _DOUBLE_INTEGER_MAX = 2**53
 _INTEGER_TYPE_PATTERN = re.compile("U?(TINYINT|SMALLINT|INTEGER|BIGINT)")
@@ -75,13 +76,6 @@ def _may_be_float(element: Any) -> bool:
     return isinstance(element, TextClause)
 
 
-def create_shared_parameter_error() -> exc.CompileError:
-    return exc.CompileError(
-        "a parameter that is compared with a FLOAT column is rounded to 32 bits, so its other uses "
-        "need a parameter of their own"
-    )
-
-
 def adapt_comparison(binary: Any) -> Any:
     """Return `binary` with the type `Float32` for each parameter beside a FLOAT column."""
     adapted = copy(binary)
@@ -125,8 +119,14 @@ def adapt_items(items: Sequence[Any], catalog_type: str | None) -> list[Any]:
     # A decimal would round a text operand to its scale, and may overflow a wide DECIMAL.
     is_large = any(isinstance(item, float) and abs(item) >= _DOUBLE_INTEGER_MAX for item in items)
     changed = next(filter(_is_changed_as_double, items), None)
-    if (catalog_type is None or is_large or changed) and all(map(_has_decimal_form, items)):
+    needs_decimals = catalog_type in (None, MIXED_TYPE) or is_large or changed
+    if needs_decimals and all(map(_has_decimal_form, items)):
         return [Decimal(str(item)) if isinstance(item, float) else item for item in items]
+    if catalog_type == MIXED_TYPE and any(_round_to_float32(item) != item for item in items):
+        raise exc.CompileError(
+            "an IN list in which a float has an exponent is rounded to 32 bits for a FLOAT column, "
+            "so its other operands need a parameter of their own"
+        )
     if changed:
         raise exc.CompileError(
             f"a float in the IN list would round its item {changed!r}; pass no float beside it"

@@ -350,12 +350,29 @@ def test_tuple_of_a_float_column_equals_a_python_float(connection, columns):
     assert select_ids(connection, columns, row != (0.1, 0.1)) == [1, 2]
 
 
-def test_parameter_of_a_float_column_and_another_operand_is_refused(connection, columns):
-    bound, items = bindparam("bound", 0.1), bindparam("items", [0.1, 8.0], expanding=True)
+@pytest.mark.parametrize(
+    ("key", "is_literal"),
+    [("bound", False), ("bound", True), (None, False), (None, True), ("lower bound", False)],
+)
+def test_float_column_and_another_operand_share_a_parameter(connection, columns, key, is_literal):
     for first, second in [(columns.weight, columns.ratio), (columns.ratio, columns.weight)]:
-        for condition in [(first < bound) & (second < bound), first.in_(items) | second.in_(items)]:
-            with pytest.raises(DIALECT_ERRORS, match="a parameter of their own"):
-                select_ids(connection, columns, condition)
+        for number, expected_ids in [(0.1, [0]), (2.3, [])]:  # The second is from the cache.
+            bound = bindparam(key, number, literal_execute=is_literal)
+            condition = (first == bound) & (second == bound) & (first >= bound) & (second >= bound)
+            assert select_ids(connection, columns, condition) == expected_ids
+    bound = bindparam(key or "bound", literal_execute=is_literal)
+    statement = select(bound).where(columns.weight == bound)
+    for number in (0.1, 2.3):
+        assert connection.scalars(statement, {bound.key: number}).all() == [number]
+
+
+def test_float_column_and_another_operand_share_a_list(connection, columns):
+    items = bindparam("items", [0.1, 8.0], expanding=True)
+    large_items = bindparam("items", [0.1, 1e30], expanding=True)
+    for first, second in [(columns.weight, columns.ratio), (columns.ratio, columns.weight)]:
+        assert select_ids(connection, columns, first.in_(items) & second.in_(items)) == [0]
+        with pytest.raises(DIALECT_ERRORS, match="a parameter of their own"):
+            select_ids(connection, columns, first.in_(large_items) | second.in_(large_items))
     for first, second in [(columns.score, columns.ratio), (columns.ratio, columns.score)]:
         assert select_ids(connection, columns, first.in_(items) | second.in_(items)) == [0, 1]
 
