@@ -1,6 +1,10 @@
 """What the planner leaves for the gateway to check before it proposes a contract."""
 
+from collections.abc import Iterable
+
 from msgspec import Struct
+
+from consentry.model.errors import InvalidContractError
 
 
 class Conversion(Struct, frozen=True):
@@ -25,3 +29,11 @@ class DraftChecks(Struct, frozen=True):
     # Whether the result can depend on the order of columns, or on some that the SQL does not name
     has_unnamed_columns: bool
     tables: list[tuple[str | None, str]]  # The (owner, table) pairs that the SQL names, sorted
+    # By attachment name: why the query needs the spelling of one of its decimals or floats
+    spelling_errors: dict[str, str] = {}
+
+    def check_frames(self, frame_names: Iterable[str]) -> None:
+        """Raises `InvalidContractError`. Only a frame's numbers may come from a CSV file."""
+        for name in frame_names:
+            if name in self.spelling_errors:
+                raise InvalidContractError(self.spelling_errors[name])

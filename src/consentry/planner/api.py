@@ -85,13 +85,15 @@ def plan_shape(shape: ShapeRequest, has_draft_checks: bool) -> ShapePlan:
 def find_draft_checks(request: PlanRequest) -> DraftChecks:
     """Raise `InvalidContractError` for invalid SQL or literals, and return the remaining checks."""
     queries = analyze_request(request)
+    spelling_errors: dict[str, str] = {}
     for query in queries:
-        check_attached_numbers(query)
+        spelling_errors = check_attached_numbers(query) | spelling_errors
     types = {name.lower(): type_name for name, type_name in request.parameter_types}
     return DraftChecks(
         tuple(check for query in queries for check in check_literals(query, types)),
         any(query.statement.has_unnamed_columns for query in queries),
         _sort_tables(key for query in queries for _, key in query.statement.reads),
+        spelling_errors,
     )
 
 

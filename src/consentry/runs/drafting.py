@@ -312,6 +312,7 @@ class Drafter:
             check_token_terms(draft)
             request = replace(request, tokenized_columns=names)
             plan, checks = await plan_draft(self._contracts.plans, request, owned)
+        checks.check_frames(item.attachment.name for item in attached if item.frame)
         await self._resources.engine.check_constants(checks.constants, parameters)
         return request, plan, checks
 

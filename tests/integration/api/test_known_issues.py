@@ -195,3 +195,32 @@ def test_empty_export_declares_completeness(alliance, tmp_path, suffix, header, 
         complete_through = datetime.datetime(2026, 1, 14, hour, tzinfo=datetime.UTC)
         table = admin.load_table(suffix, path, complete_through=complete_through, **options)
     assert table.complete_through == complete_through
+
+
+@pytest.mark.parametrize(
+    "is_run",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=consentry.InvalidContractError,
+                reason="a node cannot tell a typed frame from a CSV file",
+            ),
+        ),
+    ],
+)
+def test_text_of_a_typed_attached_decimal_is_returned(analyst, is_run):
+    source = finish_run(analyst, create_contract("SELECT 1.25 AS total FROM bank_02.payments"))
+    sql = "SELECT DISTINCT 'EUR ' || total AS label FROM attached.totals, bank_02.payments"
+    attachments = {"totals": source if is_run else source.fetch_result()}
+    run = analyst.submit(create_contract(sql), attachments=attachments)
+    assert run.fetch_result(TIMEOUT_SECONDS).to_pylist() == [{"label": "EUR 1.25"}]
+
+
+def test_text_of_a_csv_decimal_is_refused(analyst, tmp_path):
+    (path := tmp_path / "totals.csv").write_text("total\n1.5\n")
+    sql = "SELECT 'EUR ' || total FROM attached.TOTALS, bank_02.payments"
+    with pytest.raises(consentry.InvalidContractError, match="source's spelling"):
+        analyst.submit(create_contract(sql), attachments={"Totals": path})

@@ -74,7 +74,7 @@ def check_draft(sql, frame):
         TableSchema("bank_01", "payees", (Column("account", "VARCHAR"),)),
         TableSchema("attached", "s", (Column("account", str(sql_type)),)),
     )
-    find_draft_checks(PlanRequest((("sql", sql),), tables, ()))
+    find_draft_checks(PlanRequest((("sql", sql),), tables, ())).check_frames(["s"])
 
 
 def fetch_rows(sql, frame):
@@ -179,6 +179,11 @@ def test_sort_and_partition_keys_are_no_operands(tmp_path, expression):
         ),
         "SELECT list_position(['47.5'], account::VARCHAR) FROM attached.s",
         "SELECT levenshtein(account::VARCHAR, '47.5') FROM attached.s",
+        "SELECT len(list_intersect([account::VARCHAR], ['47.5'])) FROM attached.s",
+        "SELECT len(list_filter([account::VARCHAR], lambda x: x = '47.5')) FROM attached.s",
+        "SELECT length(account::VARCHAR) FROM attached.s",
+        "SELECT split_part(account::VARCHAR, '.', 2)::INTEGER FROM attached.s",
+        "SELECT list_transform([account], lambda x: x::VARCHAR)[1] FROM attached.s",
         *(
             f"SELECT count(*) FROM attached.s WHERE {condition}"
             for condition in (
@@ -206,6 +211,8 @@ def test_decimal_prints_as_spelled_or_is_refused(tmp_path, sql, value):
         ("sum(account)::VARCHAR", "47.50"),
         ("format('{:.1f}', account) = '47.5'", True),
         ("account::VARCHAR IS NULL", False),
+        ("account::VARCHAR::DOUBLE", 47.5),
+        ("count(account::VARCHAR)", 1),
         ("CASE WHEN account > 47 THEN 'high' END", "high"),
     ],
 )
@@ -213,3 +220,10 @@ def test_computed_or_formatted_decimal_may_be_text(tmp_path, expression, expecte
     frame, sql = encode_csv(tmp_path, "account", ["47.5"]), f"SELECT {expression} FROM attached.s"
     check_draft(sql, frame)
     assert fetch_rows(sql, frame) == [(expected,)]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="JSON counts as a format")
+def test_json_text_of_a_decimal_is_refused(tmp_path):
+    sql = "SELECT (to_json(account) ->> '$') = '47.5' FROM attached.s"
+    with pytest.raises(InvalidContractError):
+        check_draft(sql, encode_csv(tmp_path, "account", ["47.5"]))

@@ -91,8 +91,8 @@ class _Origin(NamedTuple):
 _Origins = frozenset[_Origin]
 
 
-def check_attached_numbers(query: AnalyzedQuery) -> None:
-    """Raises `InvalidContractError`."""
+def check_attached_numbers(query: AnalyzedQuery) -> dict[str, str]:
+    """Return `DraftChecks.spelling_errors`, or raise `InvalidContractError`."""
     bound = query.bound
     numbers = {
         f"{ATTACHED_SCHEMA}.{table.table}.{column.name}": column.type
@@ -102,7 +102,7 @@ def check_attached_numbers(query: AnalyzedQuery) -> None:
     }
     parameters = _find_number_parameters(query)
     if not numbers and not parameters:
-        return
+        return {}
     plan, nodes = bound.plan, bound.plan_nodes
     if any(map(_is_text_to_number_cast, nodes)):
         with report_sql_errors(query.name, ""), declare_reads(bound.tables):
@@ -112,7 +112,7 @@ def check_attached_numbers(query: AnalyzedQuery) -> None:
     printing_ids = [id(node) for node in nodes if _is_fraction_cast(node)]
     inexact_names = [name for name, item in numbers.items() if _has_inexact_text(item)]
     if not cast_ids and not inexact_names:
-        return
+        return {}
     marks = dict.fromkeys(printing_ids, _mark_printing_cast)
     try:
         plan = replace_nodes(plan, marks | dict.fromkeys(cast_ids, _mark_implicit_cast))
@@ -124,10 +124,10 @@ def check_attached_numbers(query: AnalyzedQuery) -> None:
             _refuse_parameter(
                 query.name, "of a column", " or ".join(sorted({*parameters.values()}))
             )
-        return
-    _Tracer(
-        query.name, numbers, parameters, _find_opaque_origins(query, parameters)
-    ).trace_relations(root)
+        return {}
+    tracer = _Tracer(query.name, numbers, parameters, _find_opaque_origins(query, parameters))
+    tracer.trace_relations(root)
+    return tracer.spelling_errors
 
 
 def _find_number_parameters(query: AnalyzedQuery) -> dict[str, str]:
@@ -223,23 +223,21 @@ def _refuse_printed_number(query_name: str, text_name: str, number_name: str) ->
     )
 
 
-def _check_copied_text(query_name: str, origins: _Origins) -> None:
-    if names := sorted(item.name for item in origins if item.kind == "copied_text"):
-        raise InvalidContractError(
-            f"{query_name}: the cast of the number {names[0]} to text does not restore the "
-            "source's spelling: '47.5' would become '47.50'. To keep the spelling, "
-            f"{_describe_header_remedy(names[0])}. To choose one, use format()"
-        )
-
-
-def _is_search(expression: Expression) -> bool:
-    """Return whether a function reduces two texts to a number, as `list_position` does."""
+def _describe_copied_text(query_name: str, number_name: str) -> str:
     return (
-        expression.kind == "function"
-        and expression.name != "struct_extract"
-        and _NUMBER_PATTERN.fullmatch(expression.type) is not None
-        and sum("VARCHAR" in child.type for child in expression.children) > 1
+        f"{query_name}: the cast of the number {number_name} to text does not restore the "
+        "source's spelling: '47.5' would become '47.50'. To keep the spelling, "
+        f"{_describe_header_remedy(number_name)}. To choose one, use format()"
     )
+
+
+def _is_measuring_text(expression: Expression) -> bool:
+    """Return whether `expression` may derive a number from a spelling, as `length` does."""
+    if _NUMBER_PATTERN.fullmatch(expression.type) is None:
+        return False
+    if expression.kind == "cast":  # The whole text of a number converts back to that number.
+        return expression.children[0].name != _PRINTING_CAST
+    return expression.kind == "function" and expression.name != "struct_extract"
 
 
 def _replace_kind(origins: _Origins, old_kind: _OriginKind, new_kind: _OriginKind) -> _Origins:
@@ -266,6 +264,7 @@ class _Tracer:
         self._opaque_origins = opaque_origins
         self._origins: dict[Relation, list[_Origins]] = {}  # Of each output column
         self._recursions: dict[int, list[_Origins]] = {}  # By CTE index
+        self.spelling_errors: dict[str, str] = {}
 
     def trace_relations(self, root: Relation) -> None:
         relations, recursions = list_relations([root]), None
@@ -273,7 +272,12 @@ class _Tracer:
             recursions = dict(self._recursions)
             for relation in relations:
                 self._origins[relation] = self._trace_relation(relation)
-        _check_copied_text(self._query_name, _unite_origins(self._origins[root]))
+        self._record_copied_text(_unite_origins(self._origins[root]))
+
+    def _record_copied_text(self, origins: _Origins) -> None:
+        for name in sorted(item.name for item in origins if item.kind == "copied_text"):
+            message = _describe_copied_text(self._query_name, name)
+            self.spelling_errors.setdefault(name.split(".")[1].lower(), message)
 
     def _trace_relation(self, relation: Relation) -> list[_Origins]:
         inputs = [self._origins[child] for child in relation.inputs]
@@ -303,7 +307,7 @@ class _Tracer:
                     self._check_printed_operands(operands)
                     outputs.append(_unite_origins(operands))
                 if isinstance(relation, SetOperation) and not relation.keyword.startswith("UNION"):
-                    _check_copied_text(self._query_name, _unite_origins(outputs))
+                    self._record_copied_text(_unite_origins(outputs))
                 if isinstance(relation, Recursion):
                     self._recursions[relation.cte_index] = outputs
             case WorkingTable():
@@ -362,15 +366,19 @@ class _Tracer:
         return frozenset(_Origin("parameter", name) for name in names)
 
     def _trace_copies(self, expression: Expression, origins: _Origins) -> _Origins:
-        """Refuse a test of a copied number's text, and return `origins` with their new kinds."""
+        """Record a test of a copied number's text, and return `origins` with their new kinds."""
         name = expression.name
-        if (expression.type == "BOOLEAN" and name not in _ACCEPTED_TESTS) or _is_search(expression):
-            _check_copied_text(self._query_name, origins)
+        is_test = expression.type == "BOOLEAN" and name not in _ACCEPTED_TESTS
+        if is_test or _is_measuring_text(expression):
+            self._record_copied_text(origins)
         if name in _COMPUTING_FUNCTIONS:
             return frozenset(item for item in origins if item.kind != "copied_number")
         if "VARCHAR" not in expression.type:
             return origins
-        if name in (_PRINTING_CAST, "concat") and not _NUMBER_PATTERN.search(expression.type):
+        is_printing = name in (_PRINTING_CAST, "concat") or any(
+            _PRINTING_CAST in child.detail for child in expression.children
+        )
+        if is_printing and not _NUMBER_PATTERN.search(expression.type):
             return _replace_kind(origins, "copied_number", "copied_text")
         return origins
 
