@@ -78,6 +78,10 @@ class MemberUnavailableError(UnavailableError):
         self.member = member
 
 
+class _RepeatedOverloadError(Exception):
+    """Ends the wait for a silent node, in which the attempt would keep other members' slots."""
+
+
 @dataclass(slots=True)
 class HeldAttempt:
     attempt: Attempt
@@ -328,10 +332,20 @@ class Attempts:
     async def _call_approver(
         self, approver: NodeId, request: Request[ResponseT], timeout_seconds: float
     ) -> ResponseT:
-        transport = self._resources.transport
+        transport, overloaded_nodes = self._resources.transport, set[NodeId]()
+
+        async def call_node(node: NodeId) -> ResponseT:
+            try:
+                return await transport.call(node, request, timeout_seconds)
+            except OverloadedError as error:
+                if node in overloaded_nodes:  # Every other node has failed or is silent.
+                    raise _RepeatedOverloadError(str(error)) from None
+                overloaded_nodes.add(node)
+                raise
+
         try:
-            return await call_from_node(transport, approver, request, timeout_seconds)
-        except UnavailableError as error:
+            return await hedge(transport, rank_from_node(transport, approver), call_node)
+        except (UnavailableError, _RepeatedOverloadError) as error:
             raise MemberUnavailableError(str(error), approver.member) from None
 
     def remove_attempt(self, held: HeldAttempt) -> None:
