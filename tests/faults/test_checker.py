@@ -713,3 +713,22 @@ def test_reported_overhead_only_lowers_the_allowance(
     script.events[-1]["key_count"] = 10
     script.transfers[-1]["byte_count"] = byte_count
     assert script.get_states()["P1"] == expected_state
+
+
+@pytest.mark.parametrize(
+    ("approved_escrows", "expected_state"), [(["e"], "valid"), (["a", "e"], "invalid")]
+)
+def test_escrow_revocation_ends_outputs_only_if_their_approval_names_it(
+    approved_escrows, expected_state
+):
+    script, scope = Script(), {"bank": "b", "kind": "escrow", "name": "a"}
+    script.add_revocation(80, scope)
+    script.add_call("reinstate", 105, **scope)
+    add_reuse_of_outputs(script)
+    (submission,) = (e for e in script.entries if e["op"] == "submit" and e["key"] == "filling")
+    submission["terms"]["escrows"] = ["e", "a"]
+    for record in script.records["b"]:
+        if (record["kind"], record.get("contract_id")) == ("approval", "contract_filling"):
+            record["details"] = {"escrows": approved_escrows}
+    script.add_call("revoke", 110, **scope, generation=1)
+    assert script.get_states()["retention"] == expected_state

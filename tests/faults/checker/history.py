@@ -271,12 +271,12 @@ class History:
             if (
                 revocation.acknowledged_at < start
                 and first_use_at < revocation.reinstatement_requested_at
-                and not self._is_omitted_escrow(analysis, revocation)
+                and not self.is_omitted_escrow(analysis, revocation)
             ):
                 return revocation
         return None
 
-    def _is_omitted_escrow(self, analysis, revocation):
+    def is_omitted_escrow(self, analysis, revocation):
         """Return whether every approval left out the revoked member, which had no other role."""
         bank, member, skew = revocation.bank, revocation.name, self.clock_skew_seconds
         is_party = member in (*analysis.approvers, analysis.recipient, *analysis.partition_banks)

@@ -112,6 +112,7 @@ def _is_in_force(history, fill, column, time):
             item.bank == fill["bank"]
             and fill["start"] + history.clock_skew_seconds < item.requested_at
             and item.acknowledged_at < time
+            and not history.is_omitted_escrow(origin, item)
             for item in history.list_revocations(origin)
         )
     )
