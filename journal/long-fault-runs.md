@@ -5,11 +5,25 @@ On 0.6.0, the 20-minute run missed its delivery target, and the run with 200 sch
 | Run | Commit | Cores | Verdicts | Delivered in time |
 |---|---|---|---|---|
 | `--duration 1200 --seed 6041` | 36abff0e | 20 of its own, beside a busy disk | `erasure` invalid, through the checker's mistake below | 2,760 of 2,760; at most 42 s |
+| The same | 27cfa8be | 10, beside a busy disk | P1, P4, `schedules` and `retention` invalid: **failed**, as below | 754 of 817 |
 | `--duration 600 --schedules 200 --rate 0.3 --wave 0 --banks 5` | e259c870 | 14, shared | All valid | 333 of 334: **failed**, by [one window](bugs/slow_approvals_put_windows_in_backlog.md) |
 | The same, with each run's timings logged, to find that cause | Before that fix | 12, shared | All valid | 367 of 367 |
 | `--upgrade-from c3416d7 --duration 180 --seed 71336` | c97f17ba | 7, saturated | All valid | 627 of 628: **failed** |
 | The same, on two commits | 36abff0e, 59097d83 | 16, idle | P2 invalid | All |
 | The same, to trace that | 855f920a | 12, shared | P2 invalid | 761 of 770: **failed** |
+
+## Ten cores
+
+The load exceeds what ten cores can serve. From the tenth minute, the median submission took 10 to 15 s and the median revocation 10 to 27 s, with up to 1,181 analyses at once.
+After 13 minutes, a purge had been pending for 180 s, and an erased node had not served within 60 s, so the harness stopped the load. Three minutes later, submissions and revocations took under a second.
+Other tests used the machine's disk and remaining cores from the fifth minute. There is no run of an earlier commit on these ten cores, so it is not known whether the fixes changed the capacity.
+
+| Verdict | What the history shows |
+|---|---|
+| P1: three transfers without a record | Each matches a fetch between two nodes of one escrow, under every permit. It started 121 to 150 s after the permits, and the checker allows 120. That limit was not changed |
+| P4: results that lack a batch | The ten that the report lists lack the batch after whose deletion the harness gave up, so that the change is not in the history. The other 221 were not read |
+| `schedules`: two windows without a result, and a stop that timed out | Not traced |
+| `retention`: two releases with keys of ended outputs | The checker's mistake. The owner had revoked an escrow that its approval omitted, which covers nothing. P2's check knew that rule, and this one now uses it too |
 
 ## One step at two escrows
 
