@@ -187,3 +187,10 @@ def test_other_uses_of_a_parameter_are_accepted(condition, sql_type):
 def test_written_cast_is_accepted_in_an_alias_or_lambda(template, cast):
     sql = template.format(cast=cast.format("code"), table=P)
     find_draft_checks(create_parameter_request(sql, "INTEGER"))
+
+
+@pytest.mark.parametrize("template", ["{}", "sum({})", "({} + 1)"])
+def test_generated_column_name_of_a_written_cast_is_accepted(template):
+    item, name = map(template.format, ("code::INT", "CAST(code AS INTEGER)"))
+    sql = f'SELECT * FROM (SELECT {item} FROM {P}) WHERE "{name}" > $number'
+    find_draft_checks(create_parameter_request(sql, "INTEGER"))

@@ -124,6 +124,18 @@ CONVERTING_STATEMENTS = [
     "SELECT count(*) OVER (PARTITION BY id = $p) FROM t",
     "WITH RECURSIVE c(v, w) AS (SELECT 'x', $p UNION SELECT w, v FROM c WHERE TRY(v = 1)) FROM c",
     "PIVOT (SELECT country, id FROM t) ON country IN ('DE') USING max(id = $p)",
+    "FROM t JOIN unnest(list_transform([$p], lambda x: x::BIGINT::VARCHAR)) c(v) ON account = v",
+    "FROM t JOIN unnest([x::BIGINT::VARCHAR FOR x IN [$p]]) c(v) ON account = v",
+    "FROM t, (SELECT $p AS w), unnest([account, w]) c(v) WHERE id = v::BIGINT",
+    "FROM t, (SELECT $p AS w), unnest([id, w::BIGINT]) c(v) WHERE id = v",
+    "FROM t, (SELECT $p AS w), unnest([account]) c(v) WHERE id = w::BIGINT",
+    "WITH w AS (SELECT $p AS x) FROM t, unnest([account, (FROM w)]) c(v) WHERE id = v::BIGINT",
+    "FROM t, (SELECT $p AS w) WHERE EXISTS (FROM unnest([account, w]) c(v) WHERE v = id)",
+    "FROM t, (SELECT $p AS w), (VALUES (w), (account)) c(v) WHERE id = v::BIGINT",
+    "FROM t, (VALUES ($p), (account)) c(v) WHERE id = v::BIGINT",
+    "SELECT max(account) FILTER (id = $p) FROM t",
+    "SELECT count(v::BIGINT) FROM t, (SELECT $p AS v)",
+    "SELECT lag(account, 1, v) OVER ()::BIGINT FROM t, (SELECT $p AS v)",
 ]
 
 
@@ -234,6 +246,11 @@ def test_two_parameters_are_also_compared_as_numbers(test, matching_values, othe
         "SELECT $p AS account, sum(country::DECIMAL(9,2)) FROM t WHERE t.account = $p",
         "SELECT t.account AS account, sum(amount) FROM t WHERE t.account = $p GROUP BY 1",
         "WITH c AS (SELECT account AS v, amount FROM t) SELECT sum(amount) FROM c WHERE v = $p",
+        "SELECT count(*) / len([$p]) FROM t WHERE account = $p",
+        "SELECT sum(amount) / count(DISTINCT v) FROM t JOIN unnest([$p]) c(v) ON v = account",
+        "SELECT id / sum(id) OVER (PARTITION BY v) FROM t JOIN unnest([$p]) c(v) ON v = account",
+        "SELECT sum(id) / count(*) FROM t, unnest([account, country]) c(v) WHERE account = $p",
+        "SELECT sum(country::INT) FROM t, unnest([account, country]) c(v) WHERE account = $p",
     ],
 )
 def test_text_that_stays_text_is_approved_by_its_format(sql):
@@ -241,6 +258,21 @@ def test_text_that_stays_text_is_approved_by_its_format(sql):
         contract = create_typed_contract(sql, value)
         for policy in list_policies(f"size(contract.parameters.p) != {len(value)}"):
             assert get_action(contract, policy) == "approve"
+
+
+@pytest.mark.parametrize(("operand", "value"), [("v", 42), ("v::BIGINT", "42")])
+def test_number_from_a_lateral_unnest_may_be_converted_to_a_float(operand, value):
+    sql = f"SELECT {operand} / 2 FROM t, unnest(CASE WHEN is_staff THEN [$p] END) c(v)"
+    contract = create_typed_contract(sql, value)
+    assert "DOUBLE" in find_parameter_conversions(contract.computation)["p"]
+
+
+@pytest.mark.xfail(strict=True, reason="Any column of an opaque plan may hold the parameter")
+def test_cast_of_a_column_beside_a_constant_argument_converts_no_parameter():
+    sql = "SELECT round(sum(country::DECIMAL(9,2)), $digits) FROM t WHERE account = $p"
+    request = create_typed_contract(sql, "042").computation
+    request = replace(request, parameter_types=(*request.parameter_types, ("digits", "INTEGER")))
+    assert "p" not in find_parameter_conversions(request)
 
 
 def test_field_that_a_parameter_selects_may_have_any_type():

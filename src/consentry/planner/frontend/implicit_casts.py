@@ -29,6 +29,10 @@ def bind_with_try_casts(sql: str) -> Json:
     """
     statement = parse_statements(sql)[0]
     for node in syntax.iter_nodes(statement):
+        for item in node.get("select_list", ()):  # Keep the names that DuckDB generates.
+            classes = {part.get("class") for part in syntax.iter_nodes(item)}
+            if not item["alias"] and "CAST" in classes and "STAR" not in classes:
+                item["alias"] = syntax.format_expression(item)
         if node.get("class") == "CAST" and node["child"]["class"] not in ("CONSTANT", "PARAMETER"):
             node["try_cast"] = True
     return bind_query(syntax.format_statement(statement))

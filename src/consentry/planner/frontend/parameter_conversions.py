@@ -32,6 +32,8 @@ _EXPRESSION_FIELDS = (
     *("expressions", "predicates", "conditions"),
     *("keys", "aggregates", "sort_keys", "clauses"),
 )
+_UNTRACED_OPERATORS = ("LOGICAL_PIVOT", "LOGICAL_EXPRESSION_GET")
+_COUNTING_FUNCTIONS = frozenset(("count", "len", "length", "array_length"))
 
 _Names = frozenset[str]
 
@@ -43,9 +45,12 @@ def find_parameter_conversions(request: PlanRequest) -> dict[str, list[str]]:
     does not bind, each parameter has BIGINT and the types of all columns.
     """
     conversions: dict[str, set[str]] = defaultdict(set)
+    text_names = frozenset(
+        name.lower() for name, item in request.parameter_types if item in ("VARCHAR", "VARCHAR[]")
+    )
     try:
         for query in analyze_request(request):
-            _ConversionTracer(query, conversions).trace_query()
+            _ConversionTracer(query, text_names, conversions).trace_query()
     except (InvalidContractError, SqlError):  # An earlier release may have planned the request.
         declared = " ".join(column.type for table in request.tables for column in table.columns)
         for name, _ in request.parameter_types:
@@ -63,9 +68,12 @@ def _list_parsed_parameters(root: Json) -> _Names:
 
 
 class _ConversionTracer:
-    def __init__(self, query: AnalyzedQuery, conversions: Mapping[str, set[str]]) -> None:
+    def __init__(
+        self, query: AnalyzedQuery, text_names: _Names, conversions: Mapping[str, set[str]]
+    ) -> None:
         uses = query.statement.parameters
         self._query = query
+        self._text_names = text_names
         self._conversions = conversions
         self._names_by_marker = {uses.get_marker(n): n["identifier"].lower() for n in uses.nodes}
         self._table_functions = [
@@ -92,14 +100,17 @@ class _ConversionTracer:
                 self._outputs[relation] = self._trace_relation(relation)
         opaque_relations = [item for item in operators if isinstance(item, relations.Opaque)]
         self._trace_table_functions(opaque_relations)
-        if any(item.inputs for item in opaque_relations) or isinstance(
-            bound.root, relations.Opaque
-        ):
-            self._trace_opaque_nodes(bound.plan_nodes, names)
         if isinstance(bound.root, relations.Opaque):  # Another value may select another field.
             for node in bound.plan_nodes:
                 if "return_type" in node and _STRUCT_TYPE_PATTERN.search(get_node_type(node)):
                     self._add_conversion(names, get_node_type(node))
+            self._trace_opaque_nodes(bound.plan_nodes, names)
+        elif any(item.inputs for item in opaque_relations):
+            nodes = bound.plan_nodes
+            # A table function's outputs are traced. These operators have parameters of their own.
+            if not any(node.get("type") in _UNTRACED_OPERATORS for node in nodes):
+                nodes = list(iter_nodes([n for n in nodes if n.get("type") == "LOGICAL_GET"]))
+            self._trace_opaque_nodes(nodes, names)
 
     def _add_conversion(self, names: _Names, sql_type: str) -> None:
         for name in names:
@@ -122,8 +133,12 @@ class _ConversionTracer:
                     continue
             for relation in opaque_relations:
                 self._add_conversion(_list_parsed_parameters(function), " ".join(relation.types))
+            # A lambda's variable may hold any parameter of the function.
+            has_lambda = any(node.get("class") == "LAMBDA" for node in iter_nodes(function))
             for node in iter_nodes(function):
-                if node.get("class") == "CAST" and (names := _list_parsed_parameters(node)):
+                if node.get("class") == "CAST" and (
+                    names := _list_parsed_parameters(function if has_lambda else node)
+                ):
                     null = format_expression(
                         node | {"child": parse_expression("NULL"), "alias": ""}
                     )
@@ -131,18 +146,22 @@ class _ConversionTracer:
 
     def _trace_opaque_nodes(self, nodes: Iterable[Json], column_names: _Names) -> None:
         """Add the conversions in `nodes`, where any column may hold any of `column_names`."""
+        float_types = set()
         for node in nodes:
             if node.get("expression_class") == "BOUND_PARAMETER":
                 self._add_conversion(self._find_bound_parameters(node), get_node_type(node))
             elif is_cast(node):
                 operand, sql_type = node["children"][0], get_node_type(node)
                 names = self._find_bound_parameters(operand)
-                if operand["expression_class"] != "BOUND_CONSTANT" and (
-                    _TEXT_TYPE_PATTERN.search(get_node_type(operand))
-                    or _FLOAT_TYPE_PATTERN.search(sql_type)
-                ):
-                    names |= column_names
+                if operand["expression_class"] != "BOUND_CONSTANT":
+                    if _TEXT_TYPE_PATTERN.search(get_node_type(operand)):
+                        names |= column_names
+                    elif _FLOAT_TYPE_PATTERN.search(sql_type):
+                        float_types.add(sql_type)
                 self._add_conversion(names, sql_type)
+        # A text parameter reaches the cast of a number only through another conversion.
+        unconverted_names = {name for name in self._text_names if not self._conversions[name]}
+        self._add_conversion(column_names - unconverted_names, " ".join(float_types))
 
     def _find_bound_parameters(self, root: Json) -> _Names:
         names = set()
@@ -187,7 +206,11 @@ class _ConversionTracer:
         if expression.kind == "column":
             return columns[expression.index]
         children = expression.children
-        names = _unite_names(self._trace_expression(child, columns) for child in children)
+        operands = [self._trace_expression(child, columns) for child in children]
+        # The first clause has the arguments. ORDER BY, FILTER and PARTITION BY only select rows.
+        names = _unite_names(
+            operands[:1] if expression.kind in ("aggregate", "window") else operands
+        )
         names |= {
             self._names_by_marker.get(m, "") for m in _SAMPLE_PATTERN.findall(expression.detail)
         }
@@ -201,11 +224,15 @@ class _ConversionTracer:
             names = frozenset([expression.name])
         if expression.kind in ("parameter", "cast") or "json" in expression.name:
             self._add_conversion(names, expression.type)
-        elif expression.type == "BOOLEAN" or (
-            # A measure of text, such as its length
-            _SCALAR_TYPE_PATTERN.fullmatch(expression.type)
-            and all(child.type == "VARCHAR" for child in children)
-            and expression.kind == "function"
+        elif (
+            expression.name in _COUNTING_FUNCTIONS
+            or expression.type == "BOOLEAN"
+            or (
+                # A measure of text, such as its length
+                _SCALAR_TYPE_PATTERN.fullmatch(expression.type)
+                and all(child.type == "VARCHAR" for child in children)
+                and expression.kind == "function"
+            )
         ):
             return frozenset()
         return names
