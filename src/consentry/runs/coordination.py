@@ -13,7 +13,11 @@ from msgspec.structs import replace
 
 from consentry.consent.approval.changes import ChangeLog
 from consentry.consent.approval.decisions import get_decision_prefix
-from consentry.consent.approval.dependencies import find_local_decision
+from consentry.consent.approval.dependencies import (
+    find_local_decision,
+    find_local_decisions,
+    read_decisions,
+)
 from consentry.consent.contracts import Contracts
 from consentry.consent.messages import NotifyChange, Ping, ReportApprovals
 from consentry.consent.permits.issued import IssuedPermits
@@ -102,6 +106,10 @@ def create_not_recipient_error(member: str, recipient: str) -> RefusedError:
 
 def create_report(run: RunRecord, outcome: Outcome) -> RunReport:
     return RunReport(create_status(run, outcome), run.recipients, outcome.result)
+
+
+def _has_approval_event(report: RunReport) -> bool:
+    return any(event.name == "approved" for event in report.status.events)
 
 
 def hide_parameters(report: RunReport) -> RunReport:
@@ -347,12 +355,30 @@ class Coordinator:
         """A title can name a suspect, so it leaves only after the requester's member approves."""
         resources = self._resources
         decision = find_local_decision(resources.ledger, report.status.contract_id)
-        has_approved = any(event.name == "approved" for event in report.status.events)
         return (
             is_recipient(recipient, (resources.member,))
-            or has_approved
+            or _has_approval_event(report)
             or (decision is not None and decision.is_approved)  # A cancellation keeps no events
         )
+
+    async def select_visible_runs(self, runs: list[RunRecord], recipient: str) -> list[RunRecord]:
+        """Like `is_visible` for each of `runs`, with at most one majority read and no driver."""
+        ledger = self._resources.ledger
+        if is_recipient(recipient, (self._resources.member,)):
+            return runs
+        contract_ids = dict.fromkeys(run.public_contract_id for run in runs)
+        decisions = find_local_decisions(ledger, contract_ids)
+        decisions |= await read_decisions(ledger, [i for i in contract_ids if i not in decisions])
+
+        def is_approved(run: RunRecord) -> bool:
+            if (decision := decisions.get(run.public_contract_id)) is None:
+                return False
+            if decision.is_approved:
+                return True
+            report = self._find_report(run)  # A renewal may have ended an earlier approval.
+            return report is not None and _has_approval_event(report)
+
+        return list(filter(is_approved, runs))
 
     def _handle_change(self, peer: Peer, request: NotifyChange) -> None:
         contract_ids = set(request.contract_ids)

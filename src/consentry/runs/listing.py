@@ -191,24 +191,18 @@ class RunListing:
                 is_descending=True,
             )
             runs = [await load_run(record) for record in records]
-            matches = [run for run in runs if matches_search(run, query.search)]
-            while matches and (count := query.limit - len(reports)):
-                selected, matches = matches[:count], matches[count:]
-                page = await gather_or_cancel(
-                    coordinator.get_report(run.run_id, query.user, 0.0) for run in selected
-                )
-                reports += (
-                    r for r in page if not recipient or coordinator.is_visible(r, recipient)
-                )
+            # F6: the search's duration must not depend on whether a hidden run matches.
+            visible = await coordinator.select_visible_runs(runs, recipient) if recipient else runs
+            matches = [run for run in visible if matches_search(run, query.search)]
+            reports += await gather_or_cancel(
+                coordinator.get_report(run.run_id, query.user, 0.0)
+                for run in matches[: query.limit - len(reports)]
+            )
             if len(records) < page_size or len(reports) == query.limit:
                 return merge_pages([RunPage(reports)], query.limit)
-            cursor = runs[-1].submitted_at, runs[-1].run_id
-            # The cursor discloses its run, so the scan continues past one that is not visible.
-            if (record_count := record_count + len(records)) >= SCAN_RECORD_COUNT and (
-                not recipient
-                or coordinator.is_visible(
-                    await coordinator.get_report(cursor[1], query.user, 0.0), recipient
-                )
-            ):
+            # The cursor discloses its run, so the scan continues until a page has a visible one.
+            if (record_count := record_count + len(records)) >= SCAN_RECORD_COUNT and visible:
+                cursor = visible[-1].submitted_at, visible[-1].run_id
                 return merge_pages([RunPage(reports, cursor)], query.limit)
+            cursor = runs[-1].submitted_at, runs[-1].run_id
             await asyncio.sleep(0)  # Local reads do not yield to the event loop

@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from consentry.model.errors import RefusedError
 from consentry.runs import listing
 from consentry.runs.listing import ListReceivedRuns, RunPage, ScanReceivedRuns
 from tests.simulation.alliance.test_backlog_cost import count_rows
@@ -134,6 +135,57 @@ def test_cursor_names_no_run_that_the_requesters_member_has_not_approved(search)
             assert await list_run_ids(workload, RECIPIENT, 100, "usual") == visible_ids
 
     run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("rules", [[], [{"name": "all", "when": "true", "action": "reject"}]])
+def test_search_neither_matches_nor_reports_an_unapproved_run(rules):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await apply_policy(workload.world, REQUESTER, 1, rules=rules)
+            draft = workload.create_draft(recipients=(REQUESTER, RECIPIENT), title="hidden")
+            await Analyst(workload.world, REQUESTER).submit(draft)
+            with (
+                mock.patch.object(listing, "matches_search") as matches_search,
+                mock.patch.object(listing.Coordinator, "get_report") as get_report,
+            ):
+                assert await list_run_ids(workload, RECIPIENT, 100, "hidden") == []
+            assert (matches_search.call_count, get_report.call_count) == (0, 0)
+
+    run_simulation(run_scenario())
+
+
+def test_run_stays_listed_after_the_requesters_policy_ends_its_approval():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            run_ids = await submit_runs(workload, ["usual"])
+            await apply_policy(workload.world, REQUESTER, 1, rules=[])
+            with pytest.raises(RefusedError):
+                await call_any_node(
+                    workload.world,
+                    REQUESTER,
+                    lambda machine: machine.services.deliveries.fetch_schema(ANALYST, run_ids[0]),
+                    4,
+                )
+            assert await list_run_ids(workload, RECIPIENT, 100, "") == run_ids
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.xfail(strict=True, reason="A cursor names a visible run, so a scan cannot end earlier")
+def test_listing_reads_as_many_runs_after_ten_times_the_unapproved_runs():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await apply_policy(workload.world, REQUESTER, 1, rules=[])
+            draft, counts = workload.create_draft(recipients=(REQUESTER, RECIPIENT)), []
+            await list_page(workload, RECIPIENT)  # Completes the index, once per member
+            for run_count in (5, 45):
+                for _ in range(run_count):
+                    await Analyst(workload.world, REQUESTER).submit(draft)
+                counts.append((await count_rows(list_page(workload, RECIPIENT)))["recipient"])
+            return counts
+
+    first_count, second_count = run_simulation(run_scenario())
+    assert first_count == second_count
 
 
 def test_member_whose_cursor_does_not_advance_is_unavailable():
