@@ -15,6 +15,7 @@ from consentry.wire.contract import ScheduleDraft
 from consentry.wire.parameter_limits import ParameterLimits
 from tests.simulation.alliance.test_conditions import RULE, apply_policy
 from tests.support.simulator.alliance.clients import call_any_node
+from tests.support.simulator.alliance.quota_scenarios import call_services
 from tests.support.simulator.alliance.scenarios import start_workload
 from tests.support.simulator.alliance.users import ANALYST, Analyst
 from tests.support.simulator.alliance.workload import OWNERS, REQUESTER
@@ -132,6 +133,37 @@ def test_rules_see_the_user_of_an_attached_run(depth):
     target = "consent.permits.issuer:Permits._find_origins"
     with apply_mutation([Edit(target, "if entry.contract.attached_runs", "if False")]):
         assert run_simulation(reject_user_of_attached_run(depth))
+
+
+@pytest.mark.parametrize(
+    ("interval", "expected_states"),
+    [("8s", ["active", "refused", "refused"]), ("1h", ["active", "suspended", "active"])],
+)
+def test_schedule_reports_the_rejected_user_of_an_attached_run(interval, expected_states):
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            call, intern = partial(call_services, workload, REQUESTER), replace(ANALYST, name="new")
+            draft = workload.create_draft(recipients=(REQUESTER,), max_runs=2)
+            contract_id = (await workload.run_analysis(draft)).status.contract_id
+            status = await call(lambda node: node.gateway.start_run(intern, contract_id, "key"))
+            await asyncio.sleep(10)
+            draft = workload.create_draft(
+                attachments={"earlier": AttachmentDraft(run_id=status.run_id)},
+                schedule=ScheduleDraft(interval),
+                max_runs=20,
+            )
+            draft = replace(draft, sql="FROM alliance.transactions, attached.earlier LIMIT 3")
+            await call(lambda node: node.gateway.submit(ANALYST, draft, "schedule"))
+            rule = {"name": "new", "when": 'contract.requester_user == "new"', "action": "reject"}
+            standing, states = RULE | {"allow_standing": True}, []
+            for version, rules in enumerate([[standing], [rule, standing], [standing]], 1):
+                await apply_policy(workload.world, OWNERS[0], version, rules=rules)
+                await asyncio.sleep(12)
+                [schedule] = await call(lambda node: node.schedules.list_schedules(ANALYST))
+                states.append(schedule.state)
+            return states
+
+    assert run_simulation(run_scenario()) == expected_states
 
 
 def test_only_a_recipient_starts_a_run_under_another_name():

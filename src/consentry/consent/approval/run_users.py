@@ -97,6 +97,18 @@ async def check_lineage_users(
             await check_run_user(resources, renewals, entry, run_id, approval, is_final=is_final)
 
 
+async def has_refused_attachment(
+    resources: LedgerResources, contracts: Contracts, contract_ids: Iterable[str]
+) -> bool:
+    """Return whether the user of a run that one of `contract_ids` attaches has a final refusal."""
+    keys = [
+        CLOSED_PREFIX + get_run_user_key(item.contract_id, item.run_id)
+        for contract_id in contract_ids
+        for item in (await contracts.get_contract(contract_id)).contract.attached_runs
+    ]
+    return bool(keys and await resources.ledger.read(keys))
+
+
 async def _find_refusal_cause(
     renewals: Renewals, entry: SignedContract, user: str, approval: DecisionRecord
 ) -> str | None:

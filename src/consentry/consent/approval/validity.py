@@ -22,7 +22,7 @@ from consentry.consent.approval.dependencies import (
 )
 from consentry.consent.approval.policies import Policies, PolicyVersion
 from consentry.consent.approval.renewals import Renewals, describe_missing_officers
-from consentry.consent.approval.run_users import check_lineage_users
+from consentry.consent.approval.run_users import check_lineage_users, has_refused_attachment
 from consentry.consent.contracts import Contracts, is_contract_id
 from consentry.consent.resources.ledger import LedgerResources
 from consentry.consent.resources.peers import PeerResources
@@ -257,6 +257,11 @@ class Validity:
                 check_approved(member, renewals[contract_id])
                 if describe_refusal(renewals, contract_id) is not None:
                     raise create_origin_error(member)  # The requester may not know that origin.
+                is_final = await has_refused_attachment(resources, self._contracts, approvals)
+                is_provisional = not is_final
+                await check_lineage_users(
+                    resources, self._contracts, self._renewals, approvals, is_final=is_final
+                )
             except RefusedError as error:
                 previews[contract_id] = DeliveryPreview(
                     error.to_info(), is_provisional=is_provisional
