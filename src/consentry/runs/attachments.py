@@ -1,6 +1,7 @@
 """Resolves the attachments of a draft into the terms that its contract binds."""
 
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -56,6 +57,22 @@ class AttachmentResolver:
     ) -> list[ResolvedAttachment]:
         items = sorted((name.lower(), item) for name, item in draft.attachments.items())
         return await gather_or_cancel(self._resolve_attachment(user, *item) for item in items)
+
+    @asynccontextmanager
+    async def guard_schemas(self, user: User, draft: ContractDraft) -> AsyncIterator[None]:
+        """P2: discard the block's result or error if an attached run has been revoked meanwhile.
+
+        Either can name the run's columns, and the permit of `resolve_attachments` has ended.
+        """
+        run_ids = [item.run_id for item in draft.attachments.values() if item.run_id is not None]
+        try:
+            yield
+        except InvalidContractError:
+            if run_ids:
+                await self._deliveries.confirm_schemas(user, run_ids)
+            raise
+        if run_ids:
+            await self._deliveries.confirm_schemas(user, run_ids)
 
     async def _resolve_attachment(
         self, user: User, name: str, draft: AttachmentDraft

@@ -2,7 +2,7 @@
 
 import re
 from collections import Counter
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 
 from consentry.consent.messages import CheckReceipts
 from consentry.consent.permits.attempts import Attempts
@@ -20,7 +20,7 @@ from consentry.model.identity import NodeId, User
 from consentry.runs.chunk_requests import ChunkRequests
 from consentry.runs.coordination import Coordinator, RunReport, create_not_recipient_error
 from consentry.runs.fetch import Fetch
-from consentry.runs.refusals import check_final_refusal, record_refusal
+from consentry.runs.refusals import check_final_refusal, confirm_approvals, record_refusal
 from consentry.runs.result_checkpoints import ResultCheckpoints
 from consentry.runtime.tasks import wait_for_first
 from consentry.transport.interface import Peer
@@ -142,6 +142,11 @@ class Deliveries:
             return fetch.result, await fetch.read_chunk()
         finally:
             fetch.close()
+
+    async def confirm_schemas(self, user: User, run_ids: Sequence[str]) -> None:
+        """Raise if an approver of `run_ids` refuses or does not answer, after `fetch_schema`."""
+        reports = [await self._coordinator.get_report(item, user.name, 0.0) for item in run_ids]
+        await confirm_approvals(self._resources, reports)
 
     async def _prefetch_first_chunk(self, fetch: Fetch, report: RunReport) -> None:
         """Prefer a refusal to a roster wait, because a removed member may never return."""

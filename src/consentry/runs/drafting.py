@@ -79,7 +79,7 @@ class Drafter:
         router: Router,
         attachments: AttachmentResolver,
     ) -> None:
-        self._attachments = attachments
+        self.attachments = attachments
         self._resources = resources
         self._contracts = contracts
         self._catalogs = catalogs
@@ -100,14 +100,15 @@ class Drafter:
             if any(item.run_id is not None for item in draft.attachments.values()):
                 await self._require_catalogs_before_delivery(draft)
             # P2: an attached run's schema is a delivery, so no other request may reuse it.
-            attached = await self._attachments.resolve_attachments(user, draft)
-            entry = await self._create_contract(user, draft, attached, is_preview)
-            unreviewed = await preview_unreviewed_conditions(self._resources, entry)
-            if unreviewed == Conditions():
-                return entry
-            # As the contract's own conditions, they need an officer of each owner that lacks them.
-            draft = replace(draft, conditions=draft.conditions.merge(unreviewed))
-            return await self._create_contract(user, draft, attached, is_preview)
+            attached = await self.attachments.resolve_attachments(user, draft)
+            async with self.attachments.guard_schemas(user, draft):
+                entry = await self._create_contract(user, draft, attached, is_preview)
+                unreviewed = await preview_unreviewed_conditions(self._resources, entry)
+                if unreviewed == Conditions():
+                    return entry
+                # As the contract's conditions, they need an officer of each owner that lacks them.
+                draft = replace(draft, conditions=draft.conditions.merge(unreviewed))
+                return await self._create_contract(user, draft, attached, is_preview)
 
     async def _require_catalogs_before_delivery(self, draft: ContractDraft) -> None:
         """Raise `UnavailableError` now, since each retry would repeat the attached deliveries."""
@@ -203,7 +204,7 @@ class Drafter:
         )
         contract = bind_attachments(contract, attached) if attached else contract
         if attached and not is_preview:
-            attached = await self._attachments.renew_frames(attached, contract.expires_at)
+            attached = await self.attachments.renew_frames(attached, contract.expires_at)
             contract = replace(contract, attachments=tuple(item.attachment for item in attached))
         if flows.tokens is not None:
             holders = list_key_holders(contract)

@@ -74,8 +74,9 @@ class Gateway:
     async def explain(self, user: User, draft: ContractDraft) -> Explanation:
         user.require_role("analyst", "officer")
         entry = await self._drafter.create_contract(user, draft, is_preview=True)
-        plan, _ = await self._contracts.plans.plan_draft(entry.contract.computation)
-        return await explain_contract(self._resources, entry, plan)
+        async with self._drafter.attachments.guard_schemas(user, draft):
+            plan, _ = await self._contracts.plans.plan_draft(entry.contract.computation)
+            return await explain_contract(self._resources, entry, plan)
 
     async def submit(
         self,

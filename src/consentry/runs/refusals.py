@@ -13,7 +13,13 @@ from consentry.consent.resources.peers import PeerResources
 from consentry.escrow.messages import CheckRowLimits, FindEvictions
 from consentry.escrow.waits import get_wait_reason
 from consentry.model.encoding import decode
-from consentry.model.errors import ConsentryError, ErrorInfo, RefusalReason, RefusedError
+from consentry.model.errors import (
+    ConsentryError,
+    ErrorInfo,
+    RefusalReason,
+    RefusedError,
+    UnavailableError,
+)
 from consentry.protocol.releasing import check_result_conditions, create_evicted_error
 from consentry.runs.coordination import RunReport
 from consentry.wire.api import PAGE_SIZE_MAX
@@ -134,6 +140,19 @@ async def check_final_refusal(resources: PeerResources, report: RunReport) -> No
     (status,) = await add_later_refusals(resources, [report], is_final=True)
     if status.fetch_refusal is not None:
         raise ConsentryError.from_info(status.fetch_refusal)
+
+
+async def confirm_approvals(resources: PeerResources, reports: Sequence[RunReport]) -> None:
+    """Raise unless each approver confirms now that it would deliver the results of `reports`."""
+    statuses = await add_later_refusals(resources, reports)
+    for status in statuses:
+        if status.fetch_refusal is not None:
+            raise ConsentryError.from_info(status.fetch_refusal)
+    for report, status in zip(reports, statuses, strict=True):
+        for node in report.result.approvers if report.result else ():
+            # With the reason "approval", it has answered, and only its row limit is unchecked.
+            if status.wait_reasons.get(node.member, "approval") != "approval":
+                raise UnavailableError(f"{node.member} has not confirmed run {status.run_id}")
 
 
 async def find_contract_refusals(
