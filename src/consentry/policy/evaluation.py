@@ -27,7 +27,7 @@ from consentry.policy.guards import (
     find_token_violations,
     find_unmeasured_size,
 )
-from consentry.policy.parameter_kinds import keeps_limit_kind
+from consentry.policy.parameter_kinds import keeps_limit_kind, may_evade_integer_test
 from consentry.policy.parameter_readings import (
     Conversions,
     is_boolean,
@@ -440,6 +440,13 @@ class _Matcher:
             if action == "reject" and self._matches_converted(expression):
                 return True
             raise
+        if is_match and action == "approve" and not self.ambiguous_names:
+            self.ambiguous_names = [
+                f"${item.name}"
+                for item in self._contract.parameters
+                if may_evade_integer_test(self._contract.computation, item)
+                and reads_parameters(expression, [item.name.lower()])
+            ]
         if "template_hash" not in expression:
             return is_match
         current_hash = self._get_variable(_TEMPLATE_HASH)

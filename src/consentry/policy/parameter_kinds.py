@@ -26,7 +26,7 @@ def keeps_default_kind(
     """P1: return whether the SQL treats `parameter` like the `default` that was approved."""
     if may_copy_type(computation, parameter.name):
         return _get_item_type(parameter) == _get_item_type(default)
-    if limits == ParameterLimits() and not may_divide_integers(computation, parameter.name):
+    if limits == ParameterLimits() and not _may_change_precision(computation, parameter):
         return True
     return _get_kind(parameter) == _get_kind(default) or _is_kind_irrelevant(computation, parameter)
 
@@ -43,6 +43,13 @@ def keeps_limit_kind(
     if limits.has_integer_kind and _get_kind(parameter) in ("DECIMAL", "DOUBLE"):
         return _is_kind_irrelevant(computation, parameter)
     return not _has_inexact_float(parameter)
+
+
+def may_evade_integer_test(computation: PlanRequest, parameter: Parameter) -> bool:
+    """P1: return whether `parameter` may deliver more than an integer that CEL finds equal."""
+    return _get_kind(parameter) in ("DECIMAL", "DOUBLE") and (
+        may_copy_type(computation, parameter.name) or _may_change_precision(computation, parameter)
+    )
 
 
 def convert_run_values(parent: Contract, values: Mapping[str, Any]) -> dict[str, Any]:
@@ -75,6 +82,10 @@ def _is_kind_irrelevant(computation: PlanRequest, parameter: Parameter) -> bool:
     if _get_kind(parameter) == NULL_TYPE:  # `is_within_limits` decides on null and empty lists.
         return True
     return is_only_compared(computation, parameter.name) and not _has_inexact_float(parameter)
+
+
+def _may_change_precision(computation: PlanRequest, parameter: Parameter) -> bool:
+    return may_divide_integers(computation, parameter.name) or _has_inexact_float(parameter)
 
 
 def _has_inexact_float(parameter: Parameter) -> bool:

@@ -72,17 +72,20 @@ _DEFAULT_DECIMAL_SCALE = 3  # DuckDB's
 # In these uses, the type of the result does not depend on that of the parameter.
 _OPERAND_TERMINATOR = (
     r"(?= (?:$|(?:[,;)]|and|or|then|when|else|end|as|from|where|join|inner|left|group|having"
-    r"|qualify|order|limit|union|except|intersect) ))"
+    r"|qualify|order|limit|union|except|intersect|right|full|cross|natural|semi|anti|asof"
+    r"|positional|window|offset|asc|desc|nulls|\w+ (?:,|from)) ))"  # The last form is an alias.
 )
 _COMPARED_USES = (
-    rf"(?<=[\w)\]\"']) (?:[<>]=?|==?|<>|!=|in) {{0}}{_OPERAND_TERMINATOR}",
-    r" (?:where|having|on|and|or|when|\() {0}(?= (?:[<>]=?|==?|<>|!=|is(?: not)? null) )",
+    rf"(?<=[\w)\]\"']) (?:[<>]=?|==?|<>|!=|in) (?:{{0}}|\( {{0}} \)){_OPERAND_TERMINATOR}",
+    r" (?:where|having|on|and|or|not|when|\() {0}"
+    r"(?= (?:[<>]=?|==?|<>|!=|is(?: not)? null|(?:not )?between) )",
     rf" (?:any|in \( select unnest) \( {{0}} \)(?= \)|{_OPERAND_TERMINATOR})",
     _CAST_USE,
 )
-_BOUND = r"(?:\$\w+|\d{1,15}|'')"
+_BOUND = r"(?:\$\w+|\d{1,15}|\d{1,11} \. \d{1,4}|'')"  # A float keeps 15 digits.
 _BETWEEN = re.compile(rf" between ({_BOUND}) and ({_BOUND}){_OPERAND_TERMINATOR}")
 _TYPE_FUNCTION = re.compile(r" (?:cast_to_type|replace_type|\w*typeof|get_type) \(")
+_RETYPED_USE = r"(?<= cast_to_type \() {0}(?= , )"  # The result has the second argument's type.
 _INTEGER_DIVISION = re.compile(r" (?:/ /|\"//\"|divide \() ")
 
 
@@ -106,7 +109,8 @@ def is_only_compared(computation: PlanRequest, name: str) -> bool:
 
 def may_copy_type(computation: PlanRequest, name: str) -> bool:
     """Return whether a function such as `cast_to_type` may receive the type of `$name`."""
-    return any(map(_TYPE_FUNCTION.search, _list_uncompared_texts(computation, name)))
+    texts = _list_uncompared_texts(computation, name, _RETYPED_USE)
+    return any(map(_TYPE_FUNCTION.search, texts))
 
 
 def may_divide_integers(computation: PlanRequest, name: str) -> bool:
@@ -114,9 +118,9 @@ def may_divide_integers(computation: PlanRequest, name: str) -> bool:
     return any(map(_INTEGER_DIVISION.search, _list_uncompared_texts(computation, name)))
 
 
-def _list_uncompared_texts(computation: PlanRequest, name: str) -> list[str]:
+def _list_uncompared_texts(computation: PlanRequest, name: str, *safe_uses: str) -> list[str]:
     parameter = _format_parameter(name)
-    use = re.compile("|".join(_COMPARED_USES).format(parameter))
+    use = re.compile("|".join(_COMPARED_USES + safe_uses).format(parameter))
     texts = [normalize_tokens(sql) for _, sql in computation.queries]
     kinds = {sql_type.partition("(")[0] for _, sql_type in computation.parameter_types}
     # One float bound makes BETWEEN round its other bound too.

@@ -67,6 +67,10 @@ def is_allowed_by_template(sql, limits, value):
         ("FROM t WHERE card IN ($p, 4000000000000000000)", {"values": [0]}, 0, 0.0),
         ("FROM t WHERE card BETWEEN $p AND 4000000000000000000", {"values": [0]}, 0, 0.0),
         ("FROM t WHERE card IN $p", {"max_items": 1}, [CARD], [float(CARD)]),
+        ("SELECT balance // ($p) band FROM t", {"min": 1000}, 1000, 1000.0),
+        ("FROM t WHERE card = ($p) + 4000000000000000000", {"values": [0]}, 0, 0.0),
+        ("FROM t WHERE card BETWEEN $p AND 4000000000000000000.5", {"values": [0]}, 0, 0.0),
+        ("FROM t, t u WHERE t.card BETWEEN $p AND u.card", {"values": [0]}, 0, 0.0),
         ("SELECT cast_to_type(time, $p) FROM t", {"min": DAY}, DAY, MIDNIGHT),
         ("SELECT cast_to_type(time, $p) FROM t", {"min": DAY}, DAY, "2027-01-01"),
         ("SELECT cast_to_type(amount, $p) FROM t", {"min": 0.5}, Decimal(1), Decimal("1.00")),
@@ -86,6 +90,8 @@ def test_type_that_changes_the_result_is_refused(sql, limits, default, value):
     ("sql", "default", "value"),
     [
         ("SELECT (balance + $p) // 1000 FROM t", 0, 0.0),
+        ("FROM t WHERE card = $p", CARD, float(CARD)),
+        ("FROM t WHERE card IN $p", [CARD], [float(CARD)]),
         ("SELECT cast_to_type(time, $p) FROM t", DAY, MIDNIGHT),
     ],
 )
@@ -103,6 +109,13 @@ def test_unlimited_value_keeps_a_kind_that_decides_the_precision(sql, default, v
         ("SELECT balance // 10 FROM t WHERE amount >= $p", {"min": 900}, 1000, 950.5),
         ("FROM t WHERE card > 0 AND $p < amount ORDER BY 1", {"min": 900}, 900, Decimal("950.5")),
         ("FROM t WHERE amount BETWEEN $p AND 5000", {"min": 900}, 1000, 950.5),
+        ("FROM t WHERE amount BETWEEN $p AND 9999.99", {"min": 900}, 1000, 950.5),
+        ("FROM t WHERE $p BETWEEN amount AND balance", {"min": 900}, 1000, 950.5),
+        ("FROM t WHERE amount >= ($p)", {"min": 900}, 1000, 950.5),
+        ("FROM t WHERE NOT $p > amount", {"min": 900}, 1000, 950.5),
+        ("FROM t ORDER BY amount >= $p DESC", {"min": 900}, 1000, 950.5),
+        ("SELECT amount >= $p is_large FROM t", {"min": 900}, 1000, 950.5),
+        ("FROM t JOIN u ON amount >= $p FULL JOIN v ON true", {"min": 900}, 1000, 950.5),
         ("FROM t WHERE amount = ANY($p)", {"min": 900}, [1000], [950.5]),
         ("SELECT amount * $p::DOUBLE FROM t", {"min": 0}, 1, 0.5),
         ("SELECT amount * $p FROM t", {"min": 0.0, "max": 1.0}, 1.0, 0.5),
@@ -114,6 +127,61 @@ def test_unlimited_value_keeps_a_kind_that_decides_the_precision(sql, default, v
 def test_type_that_cannot_change_the_result_is_allowed(sql, limits, default, value):
     assert is_allowed_by_parent(sql, limits, default, value)
     assert is_allowed_by_template(sql, limits, value)
+
+
+@pytest.mark.parametrize("is_template", [False, True])
+@pytest.mark.parametrize("condition", ["in [1000, 4000000000000000000]", ">= 1000"])
+@pytest.mark.parametrize(
+    ("sql", "value", "expected"),
+    [
+        ("SELECT balance // $p FROM t", 1000, "approve"),
+        ("SELECT balance // $p FROM t", 1000.0, "review"),
+        ("SELECT balance // $p FROM t", Decimal("1000.0"), "review"),
+        ("SELECT cast_to_type(amount, $p) FROM t", 1000.0, "review"),
+        ("SELECT cast_to_type($p, $p) FROM t", 1000.0, "review"),
+        ("SELECT cast_to_type($p, amount) FROM t", 1000.0, "approve"),
+        ("FROM t WHERE card = $p", float(CARD), "review"),
+        ("SELECT balance // 10 FROM t WHERE amount > $p", 1000.0, "approve"),
+        ("SELECT amount * $p FROM t", 1000.0, "approve"),
+    ],
+)
+def test_float_does_not_pass_an_approving_when(sql, value, expected, condition, is_template):
+    contract = create_contract(sql=sql, values={"P": value})
+    entry = {"name": "entry", "when": f"contract.parameters.p {condition}"}
+    entry |= {"hash": get_template_hash(contract)} if is_template else {"action": "approve"}
+    entries = {"templates" if is_template else "rules": [entry]}
+    policy = parse_policy({"trusted_escrows": ["*"], **entries})
+    assert evaluate_contract(contract, "bank_02", policy).action == expected
+
+
+@pytest.mark.xfail(strict=True, reason="A rule that does not match states no kind")
+def test_float_does_not_pass_a_rejecting_when():
+    contract = create_contract(sql="SELECT balance // $p FROM t", values={"p": 1000.0})
+    rules = [
+        {"name": "narrow", "when": "contract.parameters.p < 1000", "action": "reject"},
+        {"name": "other", "when": "true", "action": "approve"},
+    ]
+    policy = parse_policy({"trusted_escrows": ["*"], "rules": rules})
+    assert evaluate_contract(contract, "bank_02", policy).action != "approve"
+
+
+@pytest.mark.xfail(strict=True, reason="The tokens do not show that the operands fit a float")
+@pytest.mark.parametrize("condition", ["amount BETWEEN $p AND amount + 1", "amount > amount * $p"])
+def test_float_beside_narrow_columns_passes_integer_limits(condition):
+    assert is_allowed_by_template(f"FROM t WHERE {condition}", {"min": 0}, 0.25)
+
+
+@pytest.mark.xfail(strict=True, reason="A gateway of 0.6.0 does not convert a run's values")
+@pytest.mark.parametrize(
+    ("condition", "limits", "default", "value"),
+    [
+        ("amount > balance * $p", {"min": 0.0}, 0.5, 1),
+        ("amount > balance * $p", {"min": 0.0}, Decimal("0.5"), 0.25),
+        ("time >= $p - INTERVAL 1 DAY", {"min": DAY}, MIDNIGHT, DAY),
+    ],
+)
+def test_owner_accepts_unconverted_exact_value(condition, limits, default, value):
+    assert is_allowed_by_parent(f"FROM t WHERE {condition}", limits, default, value)
 
 
 def test_float_limit_in_place_of_an_integer_is_a_loosening():
