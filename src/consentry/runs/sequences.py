@@ -10,6 +10,7 @@ from msgspec import Meta, Struct
 from consentry.consent.approval.slot_index import SlotIndex
 from consentry.consent.contracts import Contracts
 from consentry.consent.resources.data import EngineResources
+from consentry.contracts.standing import get_windows
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.model.encoding import decode
 from consentry.model.errors import InvalidRequestError, NotFoundError, UnavailableError
@@ -139,6 +140,8 @@ class RunSequences:
             has_ended = bool(
                 await resources.find_record(CLOSED_PREFIX + get_schedule_key(contract_id))
             )
+            # The run of an only window precedes the end of its schedule, and no window follows.
+            has_ended |= start > 0 and len(get_windows(contract).ends[: contract.max_runs]) == 1
         else:
             has_ended = resources.environment.get_time() >= contract.expires_at
         run_ids: list[str] = []

@@ -408,3 +408,24 @@ def test_download_through_a_load_balancer_leaves_a_paused_node(alliance, open_co
         expect(page.locator(".result td")).to_have_text(["7"])
         with pause_nodes(alliance, "bank_01", [0]):
             assert download_file(page, "Download CSV").read_text().split()[-1] == "7"
+
+
+@pytest.mark.parametrize("is_cancelled", [False, True])
+def test_audit_search_omits_a_revocation_after_the_withdrawal(alliance, is_cancelled):
+    table, officer = f"withdrawal_{int(is_cancelled)}", alliance.connect("bank_02", "officer")
+    alliance.connect("bank_02", "admin").load_table(table, pyarrow.table({"n": [7]}))
+    run = submit_contract(alliance, f"SELECT count(*) FROM bank_02.{table}", **REVIEWED_TERMS)
+    wait_for_review(officer, run)
+    if is_cancelled:
+        run.cancel()
+        wait_until(lambda: officer.get_contract(run.contract_id).state == "withdrawn")
+    officer.revoke(table=table)
+    run.wait(TIMEOUT_SECONDS)
+    kinds = [record.kind for record in officer.iter_audit_records(contract_id=run.contract_id)]
+    assert ("revocation" in kinds) != is_cancelled
+
+
+def test_iteration_of_an_only_window_ends_after_its_run(alliance):
+    schedule = {"every": "1h", "start": format_future_time(3600)}
+    run = submit_contract(alliance, MONITOR_SQL, owners=["bank_02"], schedule=schedule, max_runs=1)
+    assert len(list(alliance.connect("bank_01").iter_runs(run.contract_id, None, 3))) == 1

@@ -68,6 +68,19 @@ class ContractStates:
             return replace(status, state="expired")
         return status
 
+    async def find_ending_revocation_key(self, entry: SignedContract) -> str | None:
+        """Return the status's `revocation_key`, unless an expiry or a withdrawal preceded it."""
+        status, ledger = await self.get_status(entry), self._resources.ledger
+        if status.revocation_key is None:
+            return None
+        end_times, prefix = [entry.contract.expires_at], get_review_prefix(entry.contract_id)
+        groups = (REVIEW_GROUP, DEFERRED_REVIEW_GROUP)
+        if status.decision is None and not any(ledger.list_open_local(g, prefix) for g in groups):
+            closures = await ledger.read_last([CLOSED_PREFIX + prefix])
+            end_times += [closure.time for closure in closures.values()]
+        record = await self._resources.find_record(status.revocation_key)
+        return record.key if record and record.time <= min(end_times) else None
+
     async def _describe_undecided(
         self, entry: SignedContract, assessment: Assessment, review: Record | None
     ) -> ContractStatus:

@@ -135,7 +135,7 @@ class ContractListing:
             entry = await self._contracts.get_contract(contract_id)
         except NotFoundError:
             return None
-        return (await self._states.get_status(entry)).revocation_key
+        return await self._states.find_ending_revocation_key(entry)
 
     async def describe_contract(self, contract_id: str) -> ContractInfo:
         entry = await self._contracts.get_contract(contract_id)

@@ -7,7 +7,7 @@ const PROBE_TIMEOUT_SECONDS = 1.5; // The node probes its peers for 0.5 s.
 let pendingProbe = null; // Concurrent operations share it.
 let isProbeUnanswered = false;
 
-/** Return whether a node answers while another one of its member does not. */
+/** Return whether a node answers through a proxy while another one of its member does not. */
 async function probeMember(token) {
   const followsUnansweredProbe = isProbeUnanswered;
   isProbeUnanswered = false;
@@ -17,7 +17,8 @@ async function probeMember(token) {
       headers: { Authorization: `Bearer ${token}` },
       signal: AbortSignal.timeout(1000 * PROBE_TIMEOUT_SECONDS),
     });
-    const { node, peers } = await response.json();
+    const { node, url, peers } = await response.json();
+    if (new URL(url).origin === location.origin) return false; // A copy would reach the same node.
     const own = peers.find((peer) => node.startsWith(`${peer.member}/`));
     return own.node_count > 1 && (own.suspected_nodes.length > 0 || followsUnansweredProbe);
   } catch (error) {
@@ -32,7 +33,7 @@ async function probeMember(token) {
  * Return the outcome of the first `startCopy(signal)`, or an earlier answer to a further copy. The
  * signals of the other copies then abort. With `token`, a copy starts only if a node is silent.
  */
-export function runHedged(startCopy, token, extraDelaySeconds = 0) {
+export function runHedged(startCopy, token) {
   const { promise, resolve, reject } = Promise.withResolvers();
   const controllers = [];
   let isSettled = false;
@@ -65,7 +66,7 @@ export function runHedged(startCopy, token, extraDelaySeconds = 0) {
       },
     );
     if (controllers.length < COPY_COUNT_MAX)
-      timer = setTimeout(checkMember, 1000 * (DELAY_SECONDS + extraDelaySeconds) * 2 ** index);
+      timer = setTimeout(checkMember, 1000 * DELAY_SECONDS * 2 ** index);
   }
 
   addCopy();

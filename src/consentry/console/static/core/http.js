@@ -2,7 +2,6 @@
 
 import { runHedged } from "./hedging.js";
 
-const UPLOAD_BYTES_PER_SECOND = 1_000_000; // Until then, a copy would only share the upload's link.
 const PROBE_INTERVAL_SECONDS = 15;
 const READ_ONLY_POST_PATHS = ["explanations", "draft-forms", "policy/preview"];
 
@@ -43,7 +42,8 @@ export function sendRequest(token, method, path, { signal, ...options } = {}) {
       requestId,
       signal: AbortSignal.any([signal, copySignal].filter(Boolean)),
     });
-  return runHedged(sendCopy, token, (options.body?.size ?? 0) / UPLOAD_BYTES_PER_SECOND);
+  // A copy of an upload would share its link.
+  return options.body instanceof Blob ? sendCopy() : runHedged(sendCopy, token);
 }
 
 /** Like `sendRequest`, without hedging. */
