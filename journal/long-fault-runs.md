@@ -16,13 +16,14 @@ On 0.6.0, the 20-minute run missed its delivery target, and the run with 200 sch
 
 The load exceeds what ten cores can serve. From the tenth minute, the median submission took 10 to 15 s and the median revocation 10 to 27 s, with up to 1,181 analyses at once.
 After 13 minutes, a purge had been pending for 180 s, and an erased node had not served within 60 s, so the harness stopped the load. Three minutes later, submissions and revocations took under a second.
+In those minutes the nodes logged 2,420 second requests for stalled streams, against 1,220 ready runs, so hedging may add to the overload. That was not isolated.
 Other tests used the machine's disk and remaining cores from the fifth minute. There is no run of an earlier commit on these ten cores, so it is not known whether the fixes changed the capacity.
 
 | Verdict | What the history shows |
 |---|---|
 | P1: three transfers without a record | Each matches a fetch between two nodes of one escrow, under every permit. It started 121 to 150 s after the permits, and the checker allows 120. That limit was not changed |
 | P4: results that lack a batch | The ten that the report lists lack the batch after whose deletion the harness gave up, so that the change is not in the history. The other 221 were not read |
-| `schedules`: two windows without a result, and a stop that timed out | Not traced |
+| `schedules`: two windows without a result, and a stop that timed out | The nodes logged both windows as ready after the harness had given up on them |
 | `retention`: two releases with keys of ended outputs | The checker's mistake. The owner had revoked an escrow that its approval omitted, which covers nothing. P2's check knew that rule, and this one now uses it too |
 
 ## One step at two escrows
