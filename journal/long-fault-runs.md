@@ -11,6 +11,7 @@ On 0.6.0, the 20-minute run missed its delivery target, and the run with 200 sch
 | `--upgrade-from c3416d7 --duration 180 --seed 71336` | c97f17ba | 7, saturated | All valid | 627 of 628: **failed** |
 | The same, on two commits | 36abff0e, 59097d83 | 16, idle | P2 invalid | All |
 | The same, to trace that | 855f920a | 12, shared | P2 invalid | 761 of 770: **failed** |
+| The same | bd3e6139 | 22, lightly shared | P1 invalid: **failed**, as below | 989 of 989; at most 15 s |
 
 ## Ten cores
 
@@ -40,6 +41,12 @@ A bank whose nodes all ran 0.6.0 had approved each without a revoked escrow, and
 
 The checker now allows it only in a renewal by 0.6.0, and still reports a permit at that escrow. A second reader judged that narrowly weaker, and stricter than the checker of 0.6.0.
 The trace also showed a real gap: the upgrade kept such an escrow. It now drops it.
+
+## P1 in the upgrade
+
+One contract had a `max_result_rows` of its requester, and a recipient at another bank. Its three approvers, whose nodes all still ran 0.6.0, approved it by a rule.
+Today's code sends such a contract to review, and the checker expects that of every node. So this is another bug of 0.6.0, which shows only if the load draws such a contract before its approvers have upgraded.
+The checker was not changed. It would have to judge an approval by the rules of the release that made it, and still require that the upgrade ends it.
 
 ## A second pin
 
