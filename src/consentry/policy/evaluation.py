@@ -27,7 +27,11 @@ from consentry.policy.guards import (
     find_token_violations,
     find_unmeasured_size,
 )
-from consentry.policy.parameter_kinds import keeps_limit_kind, may_evade_integer_test
+from consentry.policy.parameter_kinds import (
+    has_only_float_literals,
+    keeps_limit_kind,
+    may_evade_integer_test,
+)
 from consentry.policy.parameter_readings import (
     Conversions,
     is_boolean,
@@ -440,7 +444,8 @@ class _Matcher:
             if action == "reject" and self._matches_converted(expression):
                 return True
             raise
-        if is_match and action == "approve" and not self.ambiguous_names:
+        is_approval = is_match and action == "approve"
+        if is_approval and not self.ambiguous_names and not has_only_float_literals(expression):
             self.ambiguous_names = [
                 f"${item.name}"
                 for item in self._contract.parameters

@@ -207,3 +207,20 @@ def test_float_limit_in_place_of_an_integer_is_a_loosening():
 def test_value_is_converted_only_if_that_is_exact(default, value, expected):
     (parameter,) = create_parameters({"p": default})
     assert repr(convert_to_default_kind(value, parameter)) == repr(expected)
+
+
+@pytest.mark.parametrize(
+    ("when", "expected"),
+    [
+        ("contract.parameters.p <= 0.5", "approve"),
+        ("contract.parameters.p >= 0.0 && contract.purpose != 'case 7'", "approve"),
+        ("contract.parameters.p >= 0 && contract.parameters.p <= 0.5", "review"),
+        ("contract.parameters.p >= int('0') && contract.parameters.p <= 0.5", "review"),
+        ("contract.parameters.p >= 0 && contract.purpose != '0.5'", "review"),
+    ],
+)
+def test_when_with_only_float_bounds_approves_a_float(when, expected):
+    contract = create_contract(sql="SELECT balance // 6, amount * $p FROM t", values={"p": 0.25})
+    rules = [{"name": "entry", "when": when, "action": "approve"}]
+    policy = parse_policy({"trusted_escrows": ["*"], "rules": rules})
+    assert evaluate_contract(contract, "bank_02", policy).action == expected
