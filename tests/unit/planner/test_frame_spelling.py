@@ -227,3 +227,9 @@ def test_json_text_of_a_decimal_is_refused(tmp_path):
     sql = "SELECT (to_json(account) ->> '$') = '47.5' FROM attached.s"
     with pytest.raises(InvalidContractError):
         check_draft(sql, encode_csv(tmp_path, "account", ["47.5"]))
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidContractError, reason="It counts as measuring text")
+def test_text_of_a_decimal_that_is_cast_back_to_a_number_is_accepted(tmp_path):
+    sql = "SELECT sum(replace(account::VARCHAR, ',', '')::DOUBLE) FROM attached.s"
+    check_draft(sql, encode_csv(tmp_path, "account", ["47.5"]))

@@ -275,6 +275,20 @@ def test_cast_of_a_column_beside_a_constant_argument_converts_no_parameter():
     assert "p" not in find_parameter_conversions(request)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only written casts are traced")
+@pytest.mark.parametrize(
+    "source",
+    [
+        "unnest(list_transform([$p], lambda x: cast_to_type(x, 1) || '')) c(v) WHERE account = v",
+        "unnest(list_filter(['42'], lambda x: $p = 42)) c(v) WHERE account = v",
+        """(SELECT $p w), unnest(from_json('["' || w || '"]', '["BIGINT"]')) c(v) WHERE id = v""",
+    ],
+)
+def test_implicit_conversion_in_a_table_function_is_found(source):
+    contract = create_typed_contract(f"FROM t, {source}", "042")
+    assert find_parameter_conversions(contract.computation).get("p")
+
+
 def test_field_that_a_parameter_selects_may_have_any_type():
     contract = create_typed_contract(
         "FROM t WHERE struct_extract((account, id), $index) = $p", "042"
