@@ -23,9 +23,9 @@ Other tests used the machine's disk and remaining cores from the fifth minute. T
 | Verdict | What the history shows |
 |---|---|
 | P1: three transfers without a record | Each matches a fetch between two nodes of one escrow, under every permit. It started 121 to 150 s after the permits, and the checker allows 120. That limit was not changed |
-| P4: results that lack a batch | The ten that the report lists lack the batch after whose deletion the harness gave up, so that the change is not in the history. The other 221 were not read |
+| P4: results that lack a batch | All 173 lack the batch of the purge on which the harness gave up, so that it is not in the history. With that entry added, each equals pooled DuckDB. But 58 analyses were still unfinished at the end |
 | `schedules`: two windows without a result, and a stop that timed out | The nodes logged both windows as ready after the harness had given up on them |
-| `retention`: two releases with keys of ended outputs | The checker's mistake. The owner had revoked an escrow that its approval omitted, which covers nothing. P2's check knew that rule, and this one now uses it too |
+| `retention`: two releases with keys of ended outputs | The checker's mistake. The owner had revoked an escrow that its approval omitted, which covers nothing. P2's check knew that rule, and this one now uses it too. A second reader judged that as strict |
 
 ## One step at two escrows
 
