@@ -275,7 +275,6 @@ def test_cast_of_a_column_beside_a_constant_argument_converts_no_parameter():
     assert "p" not in find_parameter_conversions(request)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Only written casts are traced")
 @pytest.mark.parametrize(
     "source",
     [

@@ -67,6 +67,15 @@ def _list_parsed_parameters(root: Json) -> _Names:
     return frozenset(n["identifier"].lower() for n in nodes if n.get("class") == "PARAMETER")
 
 
+def _may_convert_implicitly(node: Json) -> bool:
+    """Return whether the parsed `node` compares its operands, or gives one a type at run time."""
+    if node.get("class") == "FUNCTION":
+        name = node["qualified_name"]["path"][-1].lower()
+        return name == "cast_to_type" or "json" in name
+    is_list_test = node.get("type") in ("COMPARE_IN", "COMPARE_NOT_IN")
+    return is_list_test or node.get("class") in ("COMPARISON", "BETWEEN")
+
+
 class _ConversionTracer:
     def __init__(
         self, query: AnalyzedQuery, text_names: _Names, conversions: Mapping[str, set[str]]
@@ -143,6 +152,9 @@ class _ConversionTracer:
                         node | {"child": parse_expression("NULL"), "alias": ""}
                     )
                     self._add_conversion(names, evaluate_expression(f"typeof({null})", {}))
+                elif _may_convert_implicitly(node):  # The folded argument does not show to what.
+                    names = _list_parsed_parameters(function if has_lambda else node)
+                    self._add_conversion(names, "BIGINT DOUBLE")
 
     def _trace_opaque_nodes(self, nodes: Iterable[Json], column_names: _Names) -> None:
         """Add the conversions in `nodes`, where any column may hold any of `column_names`."""
@@ -150,6 +162,9 @@ class _ConversionTracer:
         for node in nodes:
             if node.get("expression_class") == "BOUND_PARAMETER":
                 self._add_conversion(self._find_bound_parameters(node), get_node_type(node))
+            elif "return_type" in node and "json" in node.get("qname", {}).get("path", [""])[-1]:
+                names = self._find_bound_parameters(node) | column_names
+                self._add_conversion(names, get_node_type(node))
             elif is_cast(node):
                 operand, sql_type = node["children"][0], get_node_type(node)
                 names = self._find_bound_parameters(operand)
