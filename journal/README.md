@@ -22,7 +22,7 @@ An entry there that is marked "Superseded" concerns the general group check. A q
 | Interfaces | [interfaces](interfaces.md), [sqlalchemy-floats](sqlalchemy-floats.md), [webhooks](webhooks.md), [console](console.md), [resumed-downloads](resumed-downloads.md), [reported-states](reported-states.md), [long-history](long-history.md), [local-alliance](local-alliance.md), [acceptance](acceptance.md) | |
 | Structure | [source-layout](source-layout.md), [task-graph](task-graph.md), [invalidation](invalidation.md), [data-plane-constants](data-plane-constants.md), [manual](manual.md), [manual-conflicts](manual-conflicts.md) | |
 | Correctness | [promises](promises.md), [restored-checks](restored-checks.md), [long-fault-runs](long-fault-runs.md), [old-alliance-limits](old-alliance-limits.md), [fault-testing](fault-testing.md), [simulation](simulation.md), [differential-testing](differential-testing.md), [mechanism-pairs](mechanism-pairs.md), [review](review.md), [second-review](second-review.md), [library-assumptions](library-assumptions.md), [fault-run-coverage](fault-run-coverage.md), [independent-check-0.6](independent-check-0.6.md) | |
-| Upgrades | [versions](versions.md), [release-0.6](release-0.6.md), [checks-after-the-fixes](checks-after-the-fixes.md) | |
+| Upgrades | [versions](versions.md), [release-0.6](release-0.6.md), [release-0.7](release-0.7.md), [checks-after-the-fixes](checks-after-the-fixes.md) | |
 | Measurements | [full-size-workload](full-size-workload.md), [workload-with-literals](workload-with-literals.md), [full-size-results](full-size-results.md), [full-size-0.6](full-size-0.6.md), [full-size-queues](full-size-queues.md), [one-machine-results](one-machine-results.md), [one-machine-0.6](one-machine-0.6.md), [figures-0.3.0](figures-0.3.0.md), [baseline](baseline.md), [roofline](roofline.md), [data-plane-floors](data-plane-floors.md), [ablations](ablations.md), [removed-mechanisms](removed-mechanisms.md), [real-machines](real-machines.md), [targets](targets.md) | [benchmark-method](benchmark-method.md) |
 
 ## Names
