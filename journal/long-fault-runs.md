@@ -46,7 +46,12 @@ The trace also showed a real gap: the upgrade kept such an escrow. It now drops 
 
 One contract had a `max_result_rows` of its requester, and a recipient at another bank. Its three approvers, whose nodes all still ran 0.6.0, approved it by a rule.
 Today's code sends such a contract to review, and the checker expects that of every node. So this is another bug of 0.6.0, which shows only if the load draws such a contract before its approvers have upgraded.
-The checker was not changed. It would have to judge an approval by the rules of the release that made it, and still require that the upgrade ends it.
+The three approval records name the rule and evaluation version 2, and the last release preceded those banks' first upgraded node by 30 s. The officers approved 3 s after the releases.
+The product needed no change: an upgraded node evaluates such an approval again and refuses, even if an officer has endorsed it since. A simulator case and a mutation now show that.
+
+The checker now accepts a rule's approval of such a contract only if its record has version 2 and names the matching rule, the policy had that rule, and a node of the bank may still have run 0.6.0.
+It reports a renewal by an upgraded node, and any permit once all the bank's nodes have upgraded. A permit's record names no node, so in a bank with both releases only the renewal would show.
+A revocation of that rule now covers the contract. The refusal that the checker requires no longer counts as a failed delivery. With these changes, the recorded history passes.
 
 ## A second pin
 

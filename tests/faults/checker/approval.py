@@ -1,7 +1,7 @@
 """P1: every release is approved by all, within its contract, and logged first."""
 
 from tests.faults.checker import dataset
-from tests.faults.checker.history import has_received_bytes
+from tests.faults.checker.history import has_received_bytes, is_by_0_6_0
 from tests.faults.checker.transfers import describe_transfer, list_unexplained_transfers
 from tests.faults.checker.verdict import Verdict
 
@@ -15,6 +15,8 @@ def check_approval(history):
         if record.get("user"):
             verdict.evidence["records of officers"] += 1
             verdict.violations += _check_officer_record(history, record)
+    for record in history.list_audit_records("approval", "permit"):
+        verdict.violations += _check_outdated_approval(history, record)
     for analysis in history.analyses.values():
         verdict.violations += _check_fetches(history, analysis)
         if analysis.reused_steps:
@@ -63,6 +65,17 @@ def _check_release(history, record):
     if not (is_declared and record["bank"] in senders and record["destination"] in receivers):
         flow = f"{table} {columns} to {record['destination']}"
         yield f"{prefix} {flow}, which is no flow of the contract"
+
+
+def _check_outdated_approval(history, record):
+    """No upgraded node makes, renews or uses an approval that only 0.6.0 gives by a rule."""
+    analysis, bank = history.by_contract.get(record["contract_id"]), record["bank"]
+    if analysis is None or bank not in analysis.outdated_approval_at:
+        return
+    time, skew = record["start"], history.clock_skew_seconds
+    is_renewal = record["kind"] == "approval" and not is_by_0_6_0(record)
+    if is_renewal or not history.may_run_0_6_0(bank, time - skew, time + skew):
+        yield f"{analysis.key}: {bank} recorded {record['key']} after its upgrade, without a review"
 
 
 def _check_officer_record(history, record):

@@ -37,6 +37,8 @@ def measure_availability(history):
         end = min([deadline, *(entry["end"] for entry in deliveries + refusals)])
         if not _is_approvable(history, removals, cancelled_at, analysis, end):
             continue
+        if not deliveries and refusals and _ends_outdated_approval(history, analysis, refusals[0]):
+            continue
         if not deliveries:
             cause = refusals[0]["message"] if refusals else "no result in time"
             availability.failures.append(f"{analysis.key} at {start:.3f}: {cause}")
@@ -48,6 +50,16 @@ def measure_availability(history):
         ):
             availability.latencies.append(min(entry["end"] for entry in deliveries) - start)
     return availability
+
+
+def _ends_outdated_approval(history, analysis, refusal):
+    """Return whether an upgraded node refused what its bank had approved by a rule of 0.6.0."""
+    return refusal["reason"] == "policy_violation" and any(
+        refusal["message"].startswith(f"{bank} refused")
+        and any(entry["start"] < refusal["end"] for entry in history.list_release_changes(bank))
+        for source in history.list_lineage(analysis)
+        for bank in source.outdated_approval_at
+    )
 
 
 def _list_cancelled_windows(history):

@@ -259,6 +259,11 @@ def find_rule(terms, requester, bank):
         and (bank != requester or bank in terms["owners"])
     ):
         return None  # The requester could test rows that it does not receive
+    return find_matching_rule(terms)
+
+
+def find_matching_rule(terms):
+    """Like `find_rule`, without the review of conditions, which release 0.6.0 lacks."""
     purpose, function = terms["purpose"], terms["function"]
     rule = purpose  # Each rule is named after the purpose that it approves
     if function is not None:

@@ -12,7 +12,7 @@ from functools import cached_property
 from itertools import pairwise
 from operator import itemgetter
 
-from tests.faults.checker.dataset import find_rule, list_tables
+from tests.faults.checker.dataset import find_matching_rule, find_rule, list_tables
 
 _EVALUATION_VERSION_OF_0_6_0 = 2
 
@@ -35,6 +35,8 @@ class Analysis:
     permits: list = field(default_factory=list)
     approved_at: dict = field(default_factory=dict)  # Bank -> time, from its audit trail
     escrow_named_at: dict = field(default_factory=dict)  # (bank, escrow) -> time
+    # Bank -> time at which 0.6.0 approved by a rule what later releases send to review
+    outdated_approval_at: dict = field(default_factory=dict)
 
     @property
     def contract_id(self):
@@ -62,6 +64,8 @@ class Analysis:
         return {*self.approvers, *self.terms["escrows"], self.recipient, *self.partition_banks}
 
     def get_rule(self, bank):
+        if bank in self.outdated_approval_at:
+            return find_matching_rule(self.terms)
         return find_rule(self.terms, self.requester, bank)
 
     @property
@@ -90,8 +94,10 @@ class Analysis:
         That release adds a reinstated escrow, which a check of its nodes cannot forbid.
         """
         bank, time = record["bank"], record["start"]
-        is_by_0_6_0 = record["details"].get("evaluation_version") == _EVALUATION_VERSION_OF_0_6_0
-        named_at = time if is_by_0_6_0 and bank in self.approved_at else -math.inf
+        named_at = time if is_by_0_6_0(record) and bank in self.approved_at else -math.inf
+        is_by_rule = (rule := record["details"].get("rule")) and not self.get_rule(bank)
+        if is_by_0_6_0(record) and is_by_rule and rule == find_matching_rule(self.terms):
+            self.outdated_approval_at[bank] = time
         self.approved_at.setdefault(bank, time)
         for key in ((bank, escrow) for escrow in escrows):
             self.escrow_named_at[key] = min(named_at, self.escrow_named_at.get(key, math.inf))
@@ -144,6 +150,10 @@ class Revocation:
 
     def __str__(self):
         return f"the revocation of {self.kind} {self.name} by {self.bank}"
+
+
+def is_by_0_6_0(approval):
+    return approval["details"].get("evaluation_version") == _EVALUATION_VERSION_OF_0_6_0
 
 
 def has_received_bytes(fetch):
@@ -247,10 +257,36 @@ class History:
             for bank in sorted(analysis.approvers)
             if any(e["outcome"] == "ok" for e in self.list_decisions("reject", bank, analysis))
             or not (
-                "approve" in self.list_possible_actions(bank, analysis.get_rule(bank), start, end)
+                self._may_approve_by_rule(bank, analysis, start, end)
                 or any(e["start"] <= end for e in self.list_decisions("approve", bank, analysis))
             )
         ]
+
+    def _may_approve_by_rule(self, bank, analysis, start, end):
+        approved_at = analysis.outdated_approval_at.get(bank)
+        if approved_at is not None and (
+            approved_at - self.clock_skew_seconds > end or not self.may_run_0_6_0(bank, start, end)
+        ):
+            return False
+        return "approve" in self.list_possible_actions(bank, analysis.get_rule(bank), start, end)
+
+    def list_release_changes(self, bank):
+        """Return the restarts of one node of `bank` with another release."""
+        return [
+            entry
+            for entry in self._entries["fault"]
+            if entry["kind"] in ("upgrade", "downgrade")
+            and entry["nodes"][0].startswith(f"{bank}/")
+        ]
+
+    def may_run_0_6_0(self, bank, start, end):
+        """Return whether a node of `bank` may have had the earlier release in the interval."""
+        changes = self.list_release_changes(bank)
+        is_upgraded = {entry["nodes"][0]: False for entry in changes}
+        for entry in changes:
+            if entry["start"] <= end:
+                is_upgraded[entry["nodes"][0]] = entry["kind"] == "upgrade" and entry["end"] < start
+        return not all(is_upgraded.values())
 
     def list_revocations(self, analysis):
         if analysis.key not in self._revocations_by_key:

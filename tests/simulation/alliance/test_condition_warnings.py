@@ -5,6 +5,8 @@ from unittest import mock
 
 import pytest
 
+from consentry.consent.approval import decisions
+from consentry.model.errors import RefusalReason
 from consentry.wire.contract import Conditions, DeliveryTerms
 from tests.simulation.alliance.test_conditions import (
     RULE,
@@ -12,6 +14,7 @@ from tests.simulation.alliance.test_conditions import (
     approve_contract,
     submit_draft,
 )
+from tests.simulation.alliance.test_planner_upgrade import finish_run
 from tests.support.simulator.alliance import quota_scenarios
 from tests.support.simulator.alliance.attachment_scenarios import _run_attaching
 from tests.support.simulator.alliance.data import TABLES
@@ -64,6 +67,31 @@ def test_rule_does_not_approve_the_contract(rule_conditions, fields, edit):
 )
 def test_rule_approves_other_conditions(rule_conditions, fields):
     assert run_simulation(release_without_officer(rule_conditions, fields))
+
+
+async def fetch_after_an_approval_of_0_6_0(has_officer):
+    """Return the refusals of a result whose conditions 0.6.0 approved by a rule."""
+    async with start_workload(0) as workload:
+        draft = workload.create_draft(conditions=ROW_LIMIT, **PARTITIONS)
+        with (
+            mock.patch.object(decisions, "EVALUATION_VERSION", 2),
+            mock.patch.object(decisions, "find_disclosing_condition", return_value=None),
+        ):
+            analyst = await finish_run(workload.world, lambda item: item.submit(draft))
+            for owner in OWNERS if has_officer else ():
+                await approve_contract(workload.world, owner, analyst.status.contract_id, None)
+            assert await analyst.fetch_result(REQUESTER)
+        await analyst.fetch_result(REQUESTER)
+        return analyst.refusals
+
+
+@pytest.mark.parametrize("has_officer", [False, True])
+def test_upgrade_ends_a_rules_approval_of_the_conditions(has_officer):
+    refusals = run_simulation(fetch_after_an_approval_of_0_6_0(has_officer))
+    assert [refusal[0] for refusal in refusals] == [RefusalReason.POLICY_VIOLATION]
+    edit = Edit("consent.approval.decisions:is_evaluated", "is_current and ", "")
+    with apply_mutation([edit]):
+        assert not run_simulation(fetch_after_an_approval_of_0_6_0(has_officer))
 
 
 async def release_under_the_requesters_policy():
