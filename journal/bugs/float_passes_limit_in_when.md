@@ -9,6 +9,7 @@
 - **Cost:** Such a contract goes to review even if the rule's own numbers are floats. A cast, as in `$band::DOUBLE`, avoids that for values below 2^53. The time was not measured: it is two token scans per float parameter of a matching entry.
 - **Test:** `test_float_does_not_pass_an_approving_when` and `test_unlimited_value_keeps_a_kind_that_decides_the_precision`
 - **Rejected:** Taking the kind from the expression's literals: one float for another parameter would disable the check. Treating each `when` as an integer limit: `amount * $rate` would go to review.
-- **Open:** A limit that is written as a `reject` or `review` rule, before a rule that approves without reading the parameter (`test_float_does_not_pass_a_rejecting_when`). No fix was tried.
-  A rule that does not match may concern other SQL, so it does not show that this parameter is limited.
+- **Rules that do not match:** A `reject` or `review` rule that a float passes is ambiguous in the same cases (`test_float_does_not_pass_a_rejecting_when`).
+  Such a rule may concern other SQL, so it is exempt if it is false without reading any parameter, as under another `template_hash`.
+- **Open:**
   Under `when` or empty limits, a small float also still rounds a large integer beside it, as in `card = $p + 4000000000000000000`. A template's integer `parameters` refuse both.

@@ -9,6 +9,6 @@
 - **Cost:** Two more passes over the nodes of a plan with a lateral table function. Not timed.
 - **Test:** `test_text_that_stays_text_is_approved_by_its_format` in `tests/unit/policy/test_typed_readings.py`
 - **Failed attempts:** Narrowing the search for a lateral `VALUES` too approved `(VALUES (account), ($p)) c(v) WHERE v = id`, since its outputs do not name the parameters of its rows.
-- **Remains:** Any cast of text counts for every parameter if the whole plan is opaque, as with `round(x, $digits)`, if it has a `PIVOT` or a lateral `VALUES`, or both a `VALUES` and a lateral table function.
-  So does a cast in a lateral function's arguments. The contract then goes to review, and an approval of 0.6.0 ends. The expected failure is
-  `test_cast_of_a_column_beside_a_constant_argument_converts_no_parameter`. No fix was attempted: another value of such a parameter can change the plan's types.
+- **Remains:** Any cast of text counts for every parameter if the plan has a `PIVOT` or a lateral `VALUES`, both a `VALUES` and a table function, or an operator that the planner does not know.
+  The contract then goes to review, and an approval of 0.6.0 ends. The expected failure is
+  `test_cast_of_a_column_beside_lateral_values_converts_no_parameter`. [A later fix](listed_conversions_missed_others.md) covers `round(x, $digits)` and lateral table functions.

@@ -11,7 +11,8 @@ _ANY_PARAMETER = "*"
 _ORDER_OPERATORS = ("_<_", "_<=_", "_>_", "_>=_")
 _EQUALITY_OPERATORS = ("_==_", "_!=_", "@in")
 _TEXT_TESTS = ("startsWith", "endsWith", "contains", "matches")
-_LOGICAL_OPERATORS = ("_&&_", "_||_", "!_")
+COMPARISON_OPERATORS = (*_EQUALITY_OPERATORS, *_ORDER_OPERATORS)
+LOGICAL_OPERATORS = ("_&&_", "_||_", "!_")
 _KINDS_BY_TYPE = {"string": "text", "int": "number", "bool": "bool"}
 
 
@@ -87,7 +88,7 @@ def _infer_call(node: Node, operands: list[Operand], comparisons: _Comparisons) 
             return operands[0]
         case "@in", (_, Node("identifier", "contract.parameters")):
             return _BOOLEAN
-        case operator, _ if operator in (*_EQUALITY_OPERATORS, *_ORDER_OPERATORS, *_TEXT_TESTS):
+        case operator, _ if operator in (*COMPARISON_OPERATORS, *_TEXT_TESTS):
             is_computed = united.is_computed or operator not in _EQUALITY_OPERATORS
             for subject, other in (operands, operands[::-1]):
                 if operator in _ORDER_OPERATORS:
@@ -95,7 +96,7 @@ def _infer_call(node: Node, operands: list[Operand], comparisons: _Comparisons) 
                     other = replace(other, bounds=bounds)
                 comparisons.append((subject.parameters, replace(other, is_computed=is_computed)))
             return _BOOLEAN
-        case operator, _ if operator in _LOGICAL_OPERATORS:
+        case operator, _ if operator in LOGICAL_OPERATORS:
             return _BOOLEAN
         case "_?_:_", _:
             return _unite_operands(operands[1:])

@@ -27,11 +27,7 @@ from consentry.policy.guards import (
     find_token_violations,
     find_unmeasured_size,
 )
-from consentry.policy.parameter_kinds import (
-    has_only_float_literals,
-    keeps_limit_kind,
-    may_evade_integer_test,
-)
+from consentry.policy.parameter_kinds import keeps_limit_kind, may_evade_integer_test
 from consentry.policy.parameter_readings import (
     Conversions,
     is_boolean,
@@ -444,14 +440,10 @@ class _Matcher:
             if action == "reject" and self._matches_converted(expression):
                 return True
             raise
-        is_approval = is_match and action == "approve"
-        if is_approval and not self.ambiguous_names and not has_only_float_literals(expression):
-            self.ambiguous_names = [
-                f"${item.name}"
-                for item in self._contract.parameters
-                if may_evade_integer_test(self._contract.computation, item)
-                and reads_parameters(expression, [item.name.lower()])
-            ]
+        is_passed = is_match == (action == "approve") and not self.ambiguous_names
+        if is_passed and (names := self._list_evading_floats(expression)):
+            self.ambiguous_names, self.is_unknown = names, not is_match
+            return True
         if "template_hash" not in expression:
             return is_match
         current_hash = self._get_variable(_TEMPLATE_HASH)
@@ -467,6 +459,21 @@ class _Matcher:
             return is_match
         self.ambiguous_names = [_TEMPLATE_HASH]
         return True
+
+    def _list_evading_floats(self, expression: str) -> list[str]:
+        """P1: return the floats that `expression` may test as integers, unlike the SQL."""
+        names = [
+            f"${item.name}"
+            for item in self._contract.parameters
+            if may_evade_integer_test(self._contract.computation, item)
+            and reads_parameters(expression, [item.name.lower()], ignores_float_tests=True)
+        ]
+        if names:
+            # CEL cannot read this map, so only a `when` that other fields decide has a value.
+            with suppress(EvaluationError):
+                self._evaluate_reading(expression, {"": object()})
+                return []
+        return names
 
     def _evaluate_reading(self, expression: str, parameters: dict[str, Any]) -> bool:
         values = {name: convert_decimals(value) for name, value in parameters.items()}

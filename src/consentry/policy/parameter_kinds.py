@@ -5,7 +5,6 @@ for a large one. A kind is a SQL type without its width.
 """
 
 import datetime
-import re
 from collections.abc import Mapping
 from decimal import Decimal
 from typing import Any
@@ -51,15 +50,6 @@ def may_evade_integer_test(computation: PlanRequest, parameter: Parameter) -> bo
     return _get_kind(parameter) in ("DECIMAL", "DOUBLE") and (
         may_copy_type(computation, parameter.name) or _may_change_precision(computation, parameter)
     )
-
-
-def has_only_float_literals(expression: str) -> bool:
-    """Return whether each number in the CEL `expression` is a float, so that it allows floats."""
-    code = re.sub(r"""'[^']*'|"[^"]*\"""", "", expression)
-    numbers = re.findall(r"(?<![\w.])\d[\w.]*", code)
-    # Text, as in `int("5")`, and an escaped quote could hide an integer.
-    is_plain = not re.search(r"""\\|\bu?int\s*\(""", expression)
-    return is_plain and bool(numbers) and all("." in number for number in numbers)
 
 
 def convert_run_values(parent: Contract, values: Mapping[str, Any]) -> dict[str, Any]:

@@ -5,6 +5,7 @@ A rule approves only if it matches each of them, and rejects if it matches any.
 
 import re
 from collections.abc import Collection, Iterator, Mapping
+from dataclasses import replace
 from decimal import ROUND_HALF_EVEN, ROUND_HALF_UP, Decimal
 from itertools import islice, product
 from math import prod
@@ -12,7 +13,11 @@ from typing import Any
 
 from consentry.ir.plan import PlanRequest
 from consentry.model.errors import InvalidRequestError
-from consentry.policy.comparisons import get_compared_operand
+from consentry.policy.comparisons import (
+    COMPARISON_OPERATORS,
+    LOGICAL_OPERATORS,
+    get_compared_operand,
+)
 from consentry.policy.compound_readings import list_possible_values
 from consentry.policy.expressions import (
     STRING_LITERAL_PATTERN,
@@ -138,23 +143,52 @@ def iter_number_readings(parameters: dict[str, Any]) -> Iterator[dict[str, Any]]
     yield numbers
 
 
-def reads_parameters(expression: str, names: Collection[str]) -> bool:
-    """Return whether `expression` may read one of the parameters `names`, given in lower case."""
+def reads_parameters(
+    expression: str, names: Collection[str], *, ignores_float_tests: bool = False
+) -> bool:
+    """Return whether `expression` may read one of the parameters `names`, given in lower case.
+
+    `ignores_float_tests` omits the reads for which an integer and a float are interchangeable:
+    a test for presence, and a direct comparison with float literals.
+    """
     if not (names and expression):
         return False
     try:
-        return _selects_parameter(RULE_DIALECT.parse_expression(expression), names)
+        root = RULE_DIALECT.parse_expression(expression)
     except InvalidRequestError:
         return True
+    return _selects_parameter(_remove_float_tests(root) if ignores_float_tests else root, names)
 
 
 def _selects_parameter(node: Node, names: Collection[str]) -> bool:
+    if (name := _get_selected_name(node)) is not None:
+        return name in names
+    return node == _PARAMETERS or any(_selects_parameter(item, names) for item in node.children)
+
+
+def _get_selected_name(node: Node) -> str | None:
     match node:
         case Node("call", "_[_]", (mapping, Node("string", name))) | Node(
             "call", "@in", (Node("string", name), mapping)
         ) if mapping == _PARAMETERS:
-            return name.lower() in names
-    return node == _PARAMETERS or any(_selects_parameter(item, names) for item in node.children)
+            return name.lower()
+    return None
+
+
+def _remove_float_tests(node: Node) -> Node:
+    operands = [item for item in node.children if _get_selected_name(item) is None]
+    if node.kind == "call" and (
+        node.text in LOGICAL_OPERATORS  # `has(a.b)` has the syntax tree of `a.b`.
+        or (node.text in COMPARISON_OPERATORS and operands and all(map(_is_float, operands)))
+    ):
+        return replace(node, children=tuple(map(_remove_float_tests, operands)))
+    if node == Node("call", "size", (_PARAMETERS,)):
+        return Node("constant")
+    return replace(node, children=tuple(map(_remove_float_tests, node.children)))
+
+
+def _is_float(node: Node) -> bool:
+    return all(map(_is_float, node.children)) if node.kind == "list" else type(node.value) is float
 
 
 def is_boolean(value: Any) -> bool:

@@ -154,15 +154,27 @@ def test_float_does_not_pass_an_approving_when(sql, value, expected, condition, 
     assert evaluate_contract(contract, "bank_02", policy).action == expected
 
 
-@pytest.mark.xfail(strict=True, reason="A rule that does not match states no kind")
-def test_float_does_not_pass_a_rejecting_when():
-    contract = create_contract(sql="SELECT balance // $p FROM t", values={"p": 1000.0})
+@pytest.mark.parametrize("action", ["reject", "review"])
+@pytest.mark.parametrize(
+    ("when", "value", "expected"),
+    [
+        ("contract.parameters.p < 1000", 1000, "approve"),
+        ("contract.parameters.p < 1000", 1000.0, "review"),
+        ("has(contract.parameters.p) && contract.parameters.p in [1, 10]", 1000.0, "review"),
+        ("contract.parameters.exists(k, contract.parameters[k] < 1000)", 1000.0, "review"),
+        ("contract.parameters.p < 1000.0", 1000.0, "approve"),
+        ("has(contract.parameters.q) && contract.parameters.q < 1000", 1000.0, "approve"),
+        ("contract.parameters.p < 1000 && contract.title == 'other'", 1000.0, "approve"),
+    ],
+)
+def test_float_does_not_pass_a_rejecting_when(when, value, expected, action):
+    contract = create_contract(sql="SELECT balance // $p FROM t", values={"p": value})
     rules = [
-        {"name": "narrow", "when": "contract.parameters.p < 1000", "action": "reject"},
+        {"name": "narrow", "when": when, "action": action},
         {"name": "other", "when": "true", "action": "approve"},
     ]
     policy = parse_policy({"trusted_escrows": ["*"], "rules": rules})
-    assert evaluate_contract(contract, "bank_02", policy).action != "approve"
+    assert evaluate_contract(contract, "bank_02", policy).action == expected
 
 
 @pytest.mark.xfail(strict=True, reason="The tokens do not show that the operands fit a float")
@@ -217,6 +229,13 @@ def test_value_is_converted_only_if_that_is_exact(default, value, expected):
         ("contract.parameters.p >= 0 && contract.parameters.p <= 0.5", "review"),
         ("contract.parameters.p >= int('0') && contract.parameters.p <= 0.5", "review"),
         ("contract.parameters.p >= 0 && contract.purpose != '0.5'", "review"),
+        ("string(contract.parameters.p) == '0.25' && 0.1 < 0.5", "review"),
+        ("contract.parameters.p <= size(contract.owners) && 0.1 < 0.5", "review"),
+        ("'''it's''' != '' && contract.parameters.p >= 0 && 'x' != '' && 0.1 < 0.5", "review"),
+        (r"contract.parameters.p <= .5 && !contract.title.matches('^\\d+$')", "approve"),
+        ("1.0e-3 <= contract.parameters.p && contract.max_runs < 100", "approve"),
+        ("!has(contract.parameters.p) || contract.parameters.p in [0.25, 0.5]", "approve"),
+        ("size(contract.parameters) <= 3", "approve"),
     ],
 )
 def test_when_with_only_float_bounds_approves_a_float(when, expected):

@@ -251,6 +251,13 @@ def test_two_parameters_are_also_compared_as_numbers(test, matching_values, othe
         "SELECT id / sum(id) OVER (PARTITION BY v) FROM t JOIN unnest([$p]) c(v) ON v = account",
         "SELECT sum(id) / count(*) FROM t, unnest([account, country]) c(v) WHERE account = $p",
         "SELECT sum(country::INT) FROM t, unnest([account, country]) c(v) WHERE account = $p",
+        """FROM t, unnest(from_json(country, '["BIGINT"]')) c(v) WHERE account IN ($p, '42')""",
+        "FROM t, range(json_array_length(country)::BIGINT) WHERE account = $p",
+        "FROM t, unnest(list_filter(string_split($p, ','), lambda x: x <> '')) c(v)",
+        "FROM t, unnest(CASE WHEN $p = '' THEN [] ELSE string_split($p, ',') END) c(v)",
+        "FROM t WHERE account BETWEEN $p AND $p || 'z' OR account < $p OR account ILIKE $p",
+        "FROM t WHERE upper(account) = upper(trim($p)) OR starts_with(account, $p)",
+        "FROM t WHERE regexp_matches(account, $p) OR nullif($p, '') IS NULL",
     ],
 )
 def test_text_that_stays_text_is_approved_by_its_format(sql):
@@ -267,7 +274,12 @@ def test_number_from_a_lateral_unnest_may_be_converted_to_a_float(operand, value
     assert "DOUBLE" in find_parameter_conversions(contract.computation)["p"]
 
 
-@pytest.mark.xfail(strict=True, reason="Any column of an opaque plan may hold the parameter")
+@pytest.mark.xfail(strict=True, reason="Any column beside a lateral VALUES may hold the parameter")
+def test_cast_of_a_column_beside_lateral_values_converts_no_parameter():
+    sql = "SELECT country::INT FROM t, (SELECT 1 w), (VALUES (w), (id)) WHERE account = $p"
+    assert "p" not in find_parameter_conversions(create_typed_contract(sql, "042").computation)
+
+
 def test_cast_of_a_column_beside_a_constant_argument_converts_no_parameter():
     sql = "SELECT round(sum(country::DECIMAL(9,2)), $digits) FROM t WHERE account = $p"
     request = create_typed_contract(sql, "042").computation

@@ -57,6 +57,7 @@ class BoundStatement:
     plan_nodes: list[Json]
     form: BindingForm
     is_value_dependent: bool  # `root` is opaque only because `plan` may not be the one that runs
+    folded_parameters: list[Json]  # The uses that the binder evaluated, so that `plan` lacks them
 
     @property
     def checked_parameters(self) -> set[str]:
@@ -123,8 +124,9 @@ def bind_statement(
             counts = Counter(_iter_markers(iter_nodes(node["expressions"])))
             markers.subtract({marker: count - 1 for marker, count in counts.items()})
     conjunct_counts = [markers[f"{CONJUNCT_PREFIX}{i}"] for i in range(len(statement.conjuncts))]
+    folded = [node for node in sample_sites if statement.parameters.get_marker(node) not in markers]
     return BoundStatement(
-        root, columns, tables, conjunct_counts, plan, nodes, form, is_value_dependent
+        root, columns, tables, conjunct_counts, plan, nodes, form, is_value_dependent, folded
     )
 
 

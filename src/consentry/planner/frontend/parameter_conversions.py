@@ -1,15 +1,20 @@
-"""Finds the types to which DuckDB's binder converts each parameter, or a value derived from it."""
+"""Finds the types to which DuckDB's binder converts each parameter, or a value derived from it.
+
+P1: a use counts as converted unless a bound expression shows it, and each function that receives
+its text is in `_TEXT_FUNCTIONS`.
+"""
 
 import re
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
+from contextlib import suppress
 
 import msgspec
 
-from consentry.dialect.bound_expressions import PARAMETER_SUFFIX, get_node_type
+from consentry.dialect.bound_expressions import PARAMETER_SUFFIX, convert_expression, get_node_type
 from consentry.dialect.bound_plans import convert_plan
-from consentry.dialect.database import Json, SqlError, evaluate_expression
-from consentry.dialect.syntax import format_expression, iter_nodes, parse_expression
+from consentry.dialect.database import Json, SqlError, bind_query
+from consentry.dialect.syntax import format_expression, iter_nodes, replace_nodes
 from consentry.ir import relations
 from consentry.ir.expressions import Expression, UnsupportedError
 from consentry.ir.plan import PlanRequest
@@ -34,6 +39,18 @@ _EXPRESSION_FIELDS = (
 )
 _UNTRACED_OPERATORS = ("LOGICAL_PIVOT", "LOGICAL_EXPRESSION_GET")
 _COUNTING_FUNCTIONS = frozenset(("count", "len", "length", "array_length"))
+# These compare, search, measure, split, join or select text, and parse none.
+_TEXT_FUNCTIONS = _COUNTING_FUNCTIONS.union(
+    ("IS DISTINCT FROM", "IS NOT DISTINCT FROM"),
+    """= != < <= > >= __between ~~ !~~ ~~* !~~* ~~~ ^@ || like_escape ilike_escape contains prefix
+    suffix starts_with ends_with strpos instr position regexp_matches regexp_full_match levenshtein
+    jaro_similarity jaro_winkler_similarity lower upper trim concat concat_ws replace string_split
+    str_split split md5 sha256 hash list_value list_contains list_has list_has_any list_has_all
+    list_position array_contains array_has array_has_any array_extract list_extract list_filter
+    list_transform struct_pack struct_extract row min max first last any_value arg_min arg_max list
+    array_agg string_agg lag lead first_value last_value""".split(),  # noqa: SIM905
+)
+_UNKNOWN_NUMBER_TYPES = "BIGINT DOUBLE"
 
 _Names = frozenset[str]
 
@@ -62,18 +79,15 @@ def _unite_names(items: Iterable[_Names]) -> _Names:
     return frozenset[str]().union(*items)
 
 
-def _list_parsed_parameters(root: Json) -> _Names:
+def _list_parsed_parameters(root: Json | list[Json]) -> _Names:
     nodes = iter_nodes(root)
     return frozenset(n["identifier"].lower() for n in nodes if n.get("class") == "PARAMETER")
 
 
-def _may_convert_implicitly(node: Json) -> bool:
-    """Return whether the parsed `node` compares its operands, or gives one a type at run time."""
-    if node.get("class") == "FUNCTION":
-        name = node["qualified_name"]["path"][-1].lower()
-        return name == "cast_to_type" or "json" in name
-    is_list_test = node.get("type") in ("COMPARE_IN", "COMPARE_NOT_IN")
-    return is_list_test or node.get("class") in ("COMPARISON", "BETWEEN")
+def _may_be_text(expression: Expression) -> bool:
+    if expression.kind == "clause":
+        return any(map(_may_be_text, expression.children))
+    return bool(_TEXT_TYPE_PATTERN.search(expression.type))
 
 
 class _ConversionTracer:
@@ -98,28 +112,30 @@ class _ConversionTracer:
         bound, names = self._query.bound, frozenset(self._names_by_marker.values())
         if not names:
             return
+        self._trace_folded_parameters()
         try:
-            operators = relations.list_relations([convert_plan(bound.plan, bound.tables)])
+            root, is_traced = convert_plan(bound.plan, bound.tables), True
         except UnsupportedError:
-            operators = relations.list_relations([bound.root])
-        recursions = None
+            root, is_traced = bound.root, False
+        recursions, operators = None, relations.list_relations([root])
         while recursions != self._recursions:
             recursions = dict(self._recursions)
             for relation in operators:
                 self._outputs[relation] = self._trace_relation(relation)
+        nodes = bound.plan_nodes
         opaque_relations = [item for item in operators if isinstance(item, relations.Opaque)]
-        self._trace_table_functions(opaque_relations)
-        if isinstance(bound.root, relations.Opaque):  # Another value may select another field.
-            for node in bound.plan_nodes:
-                if "return_type" in node and _STRUCT_TYPE_PATTERN.search(get_node_type(node)):
-                    self._add_conversion(names, get_node_type(node))
-            self._trace_opaque_nodes(bound.plan_nodes, names)
-        elif any(item.inputs for item in opaque_relations):
-            nodes = bound.plan_nodes
-            # A table function's outputs are traced. These operators have parameters of their own.
-            if not any(node.get("type") in _UNTRACED_OPERATORS for node in nodes):
+        is_opaque = isinstance(bound.root, relations.Opaque)
+        for node in nodes if is_opaque else ():  # Another value may select another field.
+            if "return_type" in node and _STRUCT_TYPE_PATTERN.search(get_node_type(node)):
+                self._add_conversion(names, get_node_type(node))
+        if not is_opaque and not opaque_relations:
+            return
+        if is_traced and not any(node.get("type") in _UNTRACED_OPERATORS for node in nodes):
+            sources = operators if is_opaque else opaque_relations
+            names = _unite_names(item for source in sources for item in self._outputs[source])
+            if not is_opaque:  # Only the arguments of table functions remain.
                 nodes = list(iter_nodes([n for n in nodes if n.get("type") == "LOGICAL_GET"]))
-            self._trace_opaque_nodes(nodes, names)
+        self._trace_opaque_nodes(nodes, names)
 
     def _add_conversion(self, names: _Names, sql_type: str) -> None:
         for name in names:
@@ -131,30 +147,36 @@ class _ConversionTracer:
                 ),
             )
 
-    def _trace_table_functions(self, opaque_relations: Sequence[relations.Opaque]) -> None:
-        """The binder evaluates their arguments, so the plan has only the types of their results."""
-        for function in self._table_functions:
-            match function:
-                case {
-                    "qualified_name": {"path": [*_, "unnest"]},
-                    "arguments": [{"expression": {"class": "PARAMETER"}}],
-                }:
-                    continue
-            for relation in opaque_relations:
-                self._add_conversion(_list_parsed_parameters(function), " ".join(relation.types))
-            # A lambda's variable may hold any parameter of the function.
-            has_lambda = any(node.get("class") == "LAMBDA" for node in iter_nodes(function))
-            for node in iter_nodes(function):
-                if node.get("class") == "CAST" and (
-                    names := _list_parsed_parameters(function if has_lambda else node)
-                ):
-                    null = format_expression(
-                        node | {"child": parse_expression("NULL"), "alias": ""}
-                    )
-                    self._add_conversion(names, evaluate_expression(f"typeof({null})", {}))
-                elif _may_convert_implicitly(node):  # The folded argument does not show to what.
-                    names = _list_parsed_parameters(function if has_lambda else node)
-                    self._add_conversion(names, "BIGINT DOUBLE")
+    def _add_call(self, function_name: str, text_names: _Names, result_type: str) -> None:
+        if function_name not in _TEXT_FUNCTIONS:
+            result_type = "" if result_type == "BOOLEAN" else result_type
+            self._add_conversion(text_names, f"{_UNKNOWN_NUMBER_TYPES} {result_type}")
+
+    def _trace_folded_parameters(self) -> None:
+        """Bind folded arguments of table functions and `len` alone. Other such uses are unknown."""
+        statement, uses = self._query.statement, self._query.statement.parameters
+        folded = {id(node): node for node in self._query.bound.folded_parameters}
+        if not folded:
+            return
+        replacements = uses.create_replacements(uses.format_uses((), is_for_binding=True))
+        for call in iter_nodes(statement.root):
+            name = call.get("function_name", "").lower()
+            if name not in _COUNTING_FUNCTIONS and call not in self._table_functions:
+                continue
+            for argument in (item["expression"] for item in call["arguments"]):
+                if node_ids := folded.keys() & set(map(id, iter_nodes(argument))):
+                    with suppress(SqlError, UnsupportedError):
+                        sql = format_expression(replace_nodes(argument, replacements))
+                        plan = bind_query(f"SELECT {sql}")
+                        if plan["children"][0]["type"] != "LOGICAL_DUMMY_SCAN":
+                            continue
+                        self._trace_expression(convert_expression(plan["expressions"][0], ()), ())
+                        if name in ("range", "generate_series"):
+                            self._add_conversion(_list_parsed_parameters(argument), "BIGINT")
+                        folded = {key: folded[key] for key in folded.keys() - node_ids}
+        names = _list_parsed_parameters(list(folded.values()))
+        self._add_conversion(names, _UNKNOWN_NUMBER_TYPES)
+        self._add_conversion(names & self._text_names, "UUID BOOLEAN BLOB")
 
     def _trace_opaque_nodes(self, nodes: Iterable[Json], column_names: _Names) -> None:
         """Add the conversions in `nodes`, where any column may hold any of `column_names`."""
@@ -162,9 +184,6 @@ class _ConversionTracer:
         for node in nodes:
             if node.get("expression_class") == "BOUND_PARAMETER":
                 self._add_conversion(self._find_bound_parameters(node), get_node_type(node))
-            elif "return_type" in node and "json" in node.get("qname", {}).get("path", [""])[-1]:
-                names = self._find_bound_parameters(node) | column_names
-                self._add_conversion(names, get_node_type(node))
             elif is_cast(node):
                 operand, sql_type = node["children"][0], get_node_type(node)
                 names = self._find_bound_parameters(operand)
@@ -174,11 +193,17 @@ class _ConversionTracer:
                     elif _FLOAT_TYPE_PATTERN.search(sql_type):
                         float_types.add(sql_type)
                 self._add_conversion(names, sql_type)
+            elif "expression_class" in node and "qname" in node:
+                texts = [n for n in node["children"] if _TEXT_TYPE_PATTERN.search(get_node_type(n))]
+                names = self._find_bound_parameters(texts)
+                if any("_REF" in n.get("expression_class", "") for n in iter_nodes(texts)):
+                    names |= column_names
+                self._add_call(node["qname"]["path"][-1], names, get_node_type(node))
         # A text parameter reaches the cast of a number only through another conversion.
         unconverted_names = {name for name in self._text_names if not self._conversions[name]}
         self._add_conversion(column_names - unconverted_names, " ".join(float_types))
 
-    def _find_bound_parameters(self, root: Json) -> _Names:
+    def _find_bound_parameters(self, root: Json | list[Json]) -> _Names:
         names = set()
         for node in iter_nodes(root):
             if node.get("expression_class") == "BOUND_PARAMETER":
@@ -237,7 +262,13 @@ class _ConversionTracer:
                 self._trace_opaque_nodes(iter_nodes(body), names)
         if expression.kind == "parameter":
             names = frozenset([expression.name])
-        if expression.kind in ("parameter", "cast") or "json" in expression.name:
+        if expression.kind == "function":
+            pairs = zip(operands, children, strict=True)
+            texts = (item for item, child in pairs if _may_be_text(child))
+            self._add_call(expression.name, _unite_names(texts), expression.type)
+        elif expression.kind in ("aggregate", "window") and _may_be_text(children[0]):
+            self._add_call(expression.name, operands[0], expression.type)
+        if expression.kind in ("parameter", "cast"):
             self._add_conversion(names, expression.type)
         elif (
             expression.name in _COUNTING_FUNCTIONS
