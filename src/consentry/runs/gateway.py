@@ -199,7 +199,7 @@ class Gateway:
         )
         if run.user != user.name:
             user.require_role("officer")
-        advice = "Its contract's other runs continue." if run.child else "Submit it again."
+        advice = "Its contract's other runs, if any, continue." if run.child else "Submit it again."
         refusal = RefusedError(
             RefusalReason.CANCELLED, member, f"{user.name} cancelled the run. {advice}"
         )

@@ -63,6 +63,7 @@ _IDLE_SECONDS_MIN = 10.0
 _REQUEST_ID = "schedule"  # All nodes' submissions of a window are copies of one request.
 _LOST_ROLE = "its user no longer has the analyst role"
 _LOST_ROLE_REFUSAL = f"the schedule has ended, because {_LOST_ROLE}"
+_POLICY_REASONS = RefusalReason.POLICY_VIOLATION, RefusalReason.NO_TRUSTED_ESCROW
 
 _logger = logging.getLogger(__name__)
 
@@ -143,10 +144,28 @@ class Schedules:
             if (preview := refusals.get(info.contract_id)) and preview.refusal:
                 suspended = replace(info, state="suspended", message=preview.refusal.message)
                 infos[index] = suspended if preview.is_provisional else await self._describe(record)
+            elif info.state == "active" and (refusal := self._find_policy_refusal(info)):
+                message = f"its latest finished window was refused: {refusal.message}"
+                infos[index] = replace(info, state="suspended", message=message)
             elif members := silent_members.get(info.contract_id):
                 message = f"{', '.join(members)} did not confirm that its approval still holds"
                 infos[index] = replace(info, message=message)
         return infos
+
+    def _find_policy_refusal(self, info: ScheduleInfo) -> ErrorInfo | None:
+        """Return the refusal of the latest finished window, if a member's policy caused it.
+
+        No approver previews what an escrow refuses, such as the conditions of a recipient.
+        """
+        if (schedule := self._schedules.get(info.contract_id)) is None:
+            return None
+        # One more than can be unfinished
+        for index in reversed(range(info.run_count)[-UNFINISHED_RUN_COUNT_MAX - 1 :]):
+            key = get_outcome_key(schedule.get_run_id(index))
+            if (record := self._resources.ledger.get_local(key)) is not None:
+                refusal = decode(record.value, _Refusal).refusal
+                return refusal if refusal and refusal.reason in _POLICY_REASONS else None
+        return None
 
     async def stop_schedule(
         self, user: User, contract_id: str, outcome: RequestOutcome = UNRECORDED

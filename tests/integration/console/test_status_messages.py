@@ -83,10 +83,10 @@ def test_cancellation_of_a_window_says_that_its_schedule_continues(open_console,
     page = open_console("bank_01", "analyst", f"#/runs/{reviewed_monitor.run_id}")
     click(page, "Cancel run…")
     dialog = page.get_by_role("dialog")
-    expect(dialog).to_contain_text("Its schedule continues")
+    expect(dialog).to_contain_text("Its schedule continues if it has further windows")
     expect(dialog.get_by_role("link", name="Stop")).to_have_attribute("href", "#/schedules")
     click(page, "Cancel the run")
-    expect(page.locator("main .notice")).to_contain_text("other runs continue")
+    expect(page.locator("main .notice")).to_contain_text("other runs, if any, continue")
 
 
 def test_filtered_inbox_does_not_deny_pending_contracts(open_console, submit_for_review):
@@ -410,6 +410,18 @@ def test_download_through_a_load_balancer_leaves_a_paused_node(alliance, open_co
             assert download_file(page, "Download CSV").read_text().split()[-1] == "7"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each script is requested once")
+def test_page_loads_through_a_load_balancer_with_a_paused_node(alliance, create_page, tmp_path):
+    """The balancer has no health check, and sends every third request to the paused node."""
+    with (
+        run_haproxy(alliance, "bank_01", tmp_path, True, "127.0.0.1") as port,
+        pause_nodes(alliance, "bank_01", [2]),
+    ):
+        page = create_page()
+        page.goto(f"https://127.0.0.1:{port}/", wait_until="commit")
+        expect(page.get_by_label("API token")).to_be_visible(timeout=5000)
+
+
 @pytest.mark.parametrize("is_cancelled", [False, True])
 def test_audit_search_omits_a_revocation_after_the_withdrawal(alliance, is_cancelled):
     table, officer = f"withdrawal_{int(is_cancelled)}", alliance.connect("bank_02", "officer")
@@ -429,3 +441,13 @@ def test_iteration_of_an_only_window_ends_after_its_run(alliance):
     schedule = {"every": "1h", "start": format_future_time(3600)}
     run = submit_contract(alliance, MONITOR_SQL, owners=["bank_02"], schedule=schedule, max_runs=1)
     assert len(list(alliance.connect("bank_01").iter_runs(run.contract_id, None, 3))) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stop can still cancel that run")
+def test_iteration_of_an_only_window_ends_with_its_schedule(alliance):
+    schedule = {"every": "1h", "start": format_future_time(3600)}
+    run = submit_contract(alliance, MONITOR_SQL, owners=["bank_02"], schedule=schedule, max_runs=1)
+    analyst = alliance.connect("bank_01")
+    list(analyst.iter_runs(run.contract_id, None, 3))
+    states = {item.contract_id: item.state for item in analyst.list_schedules()}
+    assert states[run.contract_id] != "active"

@@ -185,3 +185,26 @@ def test_upkeep_of_tables_reads_results_and_parts_in_pages(simulate):
         assert max(row_counts.values()) == 4
 
     simulate(run_scenario, node_count=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a start verifies every file")
+def test_restarted_node_is_ready_before_it_has_hashed_every_file(simulate, monkeypatch):
+    verify, blocking_blob_ids = BlobDirectory.verify, set()
+
+    async def run_scenario(machines):
+        def record_verification(files, blob):
+            if machine.blobs.is_restoring:
+                blocking_blob_ids.add(blob.blob_id)
+            return verify(files, blob)
+
+        (machine,) = machines
+        for index in range(20):
+            await machine.commit_blob(b"result %d" % index, machine.get_time() + 3600)
+        machine.crash()
+        monkeypatch.setattr(BlobDirectory, "verify", record_verification)
+        machine.boot()
+        await asyncio.sleep(60)
+        assert not machine.blobs.is_restoring
+
+    simulate(run_scenario, node_count=1)
+    assert len(blocking_blob_ids) < 20

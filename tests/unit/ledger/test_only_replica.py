@@ -3,6 +3,7 @@
 import asyncio
 import sqlite3
 from contextlib import closing
+from unittest import mock
 
 import pytest
 
@@ -217,3 +218,26 @@ def test_damage_to_both_copies_of_the_last_frame_counts_as_an_interrupted_write(
     flip_bit(log_path, first_offset)
     flip_bit(log_path, second_offset)
     run_with_store(copy_path, verify_state)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a start verifies every record")
+def test_start_executes_as_many_instructions_at_ten_times_the_history(tmp_path, monkeypatch):
+    connect, progress_handler = sqlite3.connect, mock.Mock(return_value=0)
+
+    def connect_with_handler(*arguments, **options):
+        connection = connect(*arguments, **options)
+        connection.set_progress_handler(progress_handler, 100)
+        return connection
+
+    def count_instructions(record_count):
+        async def write_history(store):
+            store.store_records([Record(f"event/{n}", b"value", 1.5) for n in range(record_count)])
+
+        initialize_database(path := tmp_path / f"{record_count}.db", 1)
+        run_with_store(path, write_history)
+        progress_handler.reset_mock()
+        with closing(open_database(path, 1)):
+            return 100 * progress_handler.call_count
+
+    monkeypatch.setattr(sqlite3, "connect", connect_with_handler)
+    assert count_instructions(2000) <= 2 * count_instructions(200)

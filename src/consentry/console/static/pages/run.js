@@ -27,7 +27,7 @@ const isFinished = (run) => run.state === "ready" || run.state === "refused";
 function describeCancellation(run) {
   if (formatWindow(run))
     return p(
-      "Only this run ends, without a result. Its schedule continues until it ends or is stopped. ",
+      "Only this run ends, without a result. Its schedule continues if it has further windows. ",
       a({ href: "#/schedules" }, "Stop the schedule under Schedules"),
       ".",
     );
