@@ -9,6 +9,7 @@ import pytest
 from consentry.consent.audit.records import create_audit_record
 from consentry.consent.contracts import Contracts
 from consentry.consent.rollback.older_attempts import StopOlderAttempts
+from consentry.consent.scopes import REVOCATION_GROUP
 from consentry.ledger.requests import RecordedOutcome
 from consentry.model.errors import ConflictError, NotFoundError, UnavailableError
 from consentry.model.identity import User
@@ -263,6 +264,28 @@ def test_delayed_change_is_audited_at_the_time_of_its_write():
             assert (await machine.process.create_task(call)).recorded_at > started_at + 19
 
     run_simulation(run_scenario())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the time precedes the pause")
+def test_change_that_pauses_before_its_last_round_is_audited_at_the_time_of_its_write():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            [machine] = workload.world.list_machines(OWNER)
+            decide = machine.ledger.decide
+
+            async def decide_after_pause(records, *arguments):
+                if records[0].group == REVOCATION_GROUP:
+                    await asyncio.sleep(20)
+                return await decide(records, *arguments)
+
+            started_at = machine.environment.get_time()
+            with mock.patch.object(machine.ledger, "decide", decide_after_pause):
+                call = machine.services.revocations.revoke(OFFICER, SCOPE)
+                status = await machine.process.create_task(call)
+            return status.recorded_at - started_at, status.acknowledged_at - started_at
+
+    recording_seconds, acknowledgment_seconds = run_simulation(run_scenario())
+    assert min(recording_seconds, acknowledgment_seconds) > 19
 
 
 def test_losing_submission_leaves_no_contract_although_its_node_fails():
