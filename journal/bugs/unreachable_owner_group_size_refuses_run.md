@@ -12,5 +12,5 @@
 - **Test:** `tests/integration/consent/test_unreachable_owner.py::test_run_keeps_the_group_size_of_an_invalidated_catalog`,
   and the expected failure
   `tests/integration/analyses/test_known_issues.py::test_owner_with_a_group_size_approves_a_run_from_its_outage`
-- **Failed attempts:** Rejected without building it: assuming a limit makes every owner release rows instead of partial
+- **Failed attempts:** [Assuming a limit](../limits/unreachable-owners.md) makes every owner release rows instead of partial
   aggregates, and still lacks the subject column.

@@ -20,6 +20,7 @@ test that is marked as an expected failure, or that asserts the limit which the 
 | A run waits for an unreachable owner until it expires | The 50th attempt that fails after requesting rows, as when only a data port is unreachable | Owners could release their rows without limit | `test_narrowed_promises.py` |
 | A run that exceeds its flows is refused | A column use that only a later planner finds, if the policy allows it | An upgrade would end many approved contracts | The same |
 | An acknowledged revocation reads `acknowledged` | After a restore, until every node has answered | Its reinstatement may be lost | `test_revocation_limits.py` |
+| `iter_runs` ends with the schedule | A schedule with one window, whose run starts at the submission | The schedule must stay `active` so that it can be stopped. [An iteration that waited for it](../bugs/iteration_of_only_window_times_out.md) timed out in programs that work with 0.6.0 | `test_status_messages.py` |
 | A contract saves up to 32 steps | Their records exceed 4 MiB | They are written in one message | `test_narrowed_promises.py` |
 | The first matching template approves | A contract's own precondition, under a group or `aggregate` limit | It could count a small group | The same |
 | One of two officers may add a `reject` rule | Its `when` can fail, and a later entry has conditions | The failure would free officers from them | The same |

@@ -1,16 +1,21 @@
 # What the time of a record cannot show
 
-These are arguments. No alternative was built.
-
 ## A late write
 
 A node reads its clock, and then sends the record. It can pause between the two for any time, and cannot detect that before the replicas have stored it.
 So a later reading only narrows the window. The replicas cannot date the record themselves, since they must store equal bytes. They could refuse one that is old by their
 clocks, but then a wrong clock or a slow disk would block revocations. A revocation's `acknowledged_at`, from which P2 holds, is read after the write.
 
-Test: `test_late_requests.py::test_delayed_change_is_audited_at_the_time_of_its_write`
+**Attempt:** `commit_record` read the clock again just before its last `decide`, and accepted a chosen record that differed from its proposal only in its time.
+A pause of 20 s after the checks was then dated correctly, and the 23 tests of `test_late_requests.py` that passed before still did. The same pause inside that `decide` was still dated 20 s early.
+It was not kept. The bug remains, and the time is part of what tells two requests with equal values apart, so both could succeed with one write.
+
+Tests: `test_late_requests.py::test_delayed_change_is_audited_at_the_time_of_its_write`,
+`test_late_requests.py::test_change_that_pauses_before_its_last_round_is_audited_at_the_time_of_its_write`
 
 ## An approval of 0.4.0
+
+This section and the next are arguments. No alternative was built.
 
 An endorsement of 0.4.0 has only its officer, its conditions and its time. Take two histories: an escrow is revoked and then the first officer approves, or the reverse.
 With a wrong clock, both leave the same records. P2 forbids counting the approval in the second, so it cannot count in the first. Nothing is released, and that officer approves again.
