@@ -20,6 +20,9 @@ ATTACHED_SCHEMA = "attached"  # Stands for the owner of the table `attached.<nam
 RESULT_QUERY = "sql"  # Name of the query that comes from the contract's `sql` field
 JOIN_KEY_COUNT_MAX = 1_000_000  # With more keys, none is sent and owners release the whole fragment
 
+# Among the conversions of a float parameter: it makes the SQL round an integer, or print a float.
+FLOAT_DEPENDENCE = "FLOAT_DEPENDENCE"
+
 
 class Parameter(Struct, frozen=True):
     """A bound value. `value` is JSON; DuckDB casts it to `type`."""

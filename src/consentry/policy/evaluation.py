@@ -465,7 +465,9 @@ class _Matcher:
         names = [
             f"${item.name}"
             for item in self._contract.parameters
-            if may_evade_integer_test(self._contract.computation, item)
+            if may_evade_integer_test(
+                self._contract.computation, item, self._conversions.get(item.name.lower(), ())
+            )
             and reads_parameters(expression, [item.name.lower()], ignores_float_tests=True)
         ]
         if names:

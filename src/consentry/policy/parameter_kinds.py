@@ -5,14 +5,19 @@ for a large one. A kind is a SQL type without its width.
 """
 
 import datetime
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from decimal import Decimal
 from typing import Any
 
 from consentry.contracts.parameters import create_parameters, get_python_value
 from consentry.ir.expressions import NULL_TYPE
-from consentry.ir.plan import Parameter, PlanRequest
-from consentry.policy.parameter_uses import is_only_compared, may_copy_type, may_divide_integers
+from consentry.ir.plan import FLOAT_DEPENDENCE, Parameter, PlanRequest
+from consentry.policy.parameter_uses import (
+    is_only_compared,
+    is_only_compared_or_multiplied,
+    may_copy_type,
+    may_divide_integers,
+)
 from consentry.wire.contract import Contract
 from consentry.wire.parameter_limits import ParameterLimits
 
@@ -45,8 +50,17 @@ def keeps_limit_kind(
     return not _has_inexact_float(parameter)
 
 
-def may_evade_integer_test(computation: PlanRequest, parameter: Parameter) -> bool:
+def may_evade_integer_test(
+    computation: PlanRequest, parameter: Parameter, conversions: Collection[str]
+) -> bool:
     """P1: return whether `parameter` may deliver more than an integer that CEL finds equal."""
+    if FLOAT_DEPENDENCE in conversions:
+        # No integer can replace the rate in `cents * $rate`: journal/limits/fractional-factors.md
+        value = get_python_value(parameter)
+        is_fraction = isinstance(value, float) and not value.is_integer()
+        is_harmless = is_only_compared_or_multiplied if is_fraction else is_only_compared
+        if not is_harmless(computation, parameter.name):
+            return True
     return _get_kind(parameter) in ("DECIMAL", "DOUBLE") and (
         may_copy_type(computation, parameter.name) or _may_change_precision(computation, parameter)
     )

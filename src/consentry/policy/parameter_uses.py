@@ -84,8 +84,11 @@ _COMPARED_USES = (
 )
 _BOUND = r"(?:\$\w+|\d{1,15}|\d{1,11} \. \d{1,4}|'')"  # A float keeps 15 digits.
 _BETWEEN = re.compile(rf" between ({_BOUND}) and ({_BOUND}){_OPERAND_TERMINATOR}")
-_TYPE_FUNCTION = re.compile(r" (?:cast_to_type|replace_type|\w*typeof|get_type) \(")
+_TYPE_FUNCTION = re.compile(
+    r" (?:cast_to_type|replace_type|\w*typeof|get_type|can_cast_implicitly) \("
+)
 _RETYPED_USE = r"(?<= cast_to_type \() {0}(?= , )"  # The result has the second argument's type.
+_FACTOR_USE = r" \* {0}| {0}(?= \* )"
 _INTEGER_DIVISION = re.compile(r" (?:/ /|\"//\"|divide \() ")
 
 
@@ -105,6 +108,11 @@ def is_converted_to_text(computation: PlanRequest, name: str) -> bool:
 def is_only_compared(computation: PlanRequest, name: str) -> bool:
     """Return whether each use of `$name` is a whole operand of a comparison or a non-text cast."""
     return not _list_uncompared_texts(computation, name)
+
+
+def is_only_compared_or_multiplied(computation: PlanRequest, name: str) -> bool:
+    """Like `is_only_compared`, but `$name` may also be a whole factor of a product."""
+    return not _list_uncompared_texts(computation, name, _FACTOR_USE)
 
 
 def may_copy_type(computation: PlanRequest, name: str) -> bool:

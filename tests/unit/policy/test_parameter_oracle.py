@@ -112,3 +112,66 @@ def test_no_function_converts_text_unseen(connection):
                 approved += [sql] * (get_action(contract, policy) == "approve")
     assert not approved
     assert len(tested_positions) == len(POSITIONS)
+
+
+def fetch_number(connection, sql, value):
+    with suppress(duckdb.Error):
+        sql = f"SELECT TRY_CAST(({sql}) AS HUGEINT)"
+        return connection.execute(sql, {"p": value}).fetchone()[0]
+    return None
+
+
+def test_no_function_distinguishes_a_float_from_an_integer_unseen(connection):
+    """`large_id` is 2^53 + 1, which no float equals."""
+    forms = [form.replace("42", "large_id").replace("7", "large_id") for form in SYNTAX_FORMS]
+    forms += [
+        "(? + large_id) % 10 / 1",
+        "large_id BETWEEN ? AND large_id - 1",
+        "large_id IN (?, 9007199254740992)",
+        "large_id = ? * 9007199254740992",
+        "(SELECT max(v) FROM (SELECT ? AS v UNION SELECT large_id))",
+        "list_transform([?], lambda v: v + large_id)[1]",
+        "(SELECT count(*) FROM unnest([? + 9007199254740991]) c(v) WHERE v = large_id)",
+    ]
+    policies = list_policies("contract.parameters.p != 1")
+    tested, approved = [], []
+    for call in [*forms, *iter_calls(connection, ["large_id"])]:
+        sql = f"SELECT {call.replace('?', '$p')} FROM t"
+        # Functions such as `repeat` refuse the float, and would exhaust memory with the integer.
+        if (
+            (number := fetch_number(connection, sql, 1.0)) is not None
+            and fetch_number(connection, sql, 1) not in (number, None)
+            and is_plannable(contract := create_typed_contract(sql, 1.0))
+        ):
+            tested.append(call)
+            approved += [sql for policy in policies if get_action(contract, policy) == "approve"]
+    assert not approved
+    assert {'"+"(?, large_id)', *forms[len(SYNTAX_FORMS) :]} <= {*tested}
+
+
+@pytest.mark.parametrize(
+    ("sql", "value", "expected"),
+    [
+        ("FROM t WHERE card > $p", 2.0, "approve"),
+        ("FROM t WHERE card BETWEEN $p AND 9", 0.5, "approve"),
+        ("SELECT sum(card * $p) FROM t HAVING sum(id) > $p * count(*)", 0.5, "approve"),
+        ("SELECT amount * (1 - $p), card / 2, card / $p FROM t", 2.0, "approve"),
+        ("SELECT quantile_cont(card, $p) FROM t", 0.5, "approve"),
+        (
+            "SELECT round(amount * $p, 2), (amount * $p)::INT, count(*) FROM t GROUP BY ALL",
+            2.0,
+            "approve",
+        ),
+        ("WITH c AS (SELECT $p AS v) FROM t, c WHERE amount > v", 2.0, "approve"),
+        ("FROM t WHERE card = $p + 4000000000000000000", 0.5, "review"),
+        pytest.param(
+            "FROM t WHERE large_id = $p * 18014398509481984",
+            0.5,
+            "review",
+            marks=pytest.mark.xfail(strict=True, reason="It has the form of `cents > $p * total`"),
+        ),
+    ],
+)
+def test_float_needs_a_review_only_if_it_may_round_an_integer(sql, value, expected):
+    for policy in list_policies("contract.parameters.p < 0"):
+        assert get_action(create_typed_contract(sql, value), policy) == expected

@@ -5,11 +5,12 @@ its text is in `_TEXT_FUNCTIONS`.
 """
 
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 
 import msgspec
+from msgspec.structs import replace
 
 from consentry.dialect.bound_expressions import PARAMETER_SUFFIX, convert_expression, get_node_type
 from consentry.dialect.bound_plans import convert_plan
@@ -17,7 +18,7 @@ from consentry.dialect.database import Json, SqlError, bind_query
 from consentry.dialect.syntax import format_expression, iter_nodes, replace_nodes
 from consentry.ir import relations
 from consentry.ir.expressions import Expression, UnsupportedError
-from consentry.ir.plan import PlanRequest
+from consentry.ir.plan import FLOAT_DEPENDENCE, PlanRequest
 from consentry.model.errors import InvalidContractError
 from consentry.planner.frontend.implicit_casts import is_cast
 from consentry.planner.frontend.parameters import SAMPLE_PREFIX
@@ -31,6 +32,7 @@ _SCALAR_TYPE_PATTERN = re.compile(
 _SERIALIZED_DECIMAL_PATTERN = re.compile(r'"width":(\d+)(?:,"scale":(\d+))?')
 _TEXT_TYPE_PATTERN = re.compile("VARCHAR|JSON|VARIANT")
 _FLOAT_TYPE_PATTERN = re.compile("FLOAT|DOUBLE")
+_WIDE_INTEGER_PATTERN = re.compile(r"BIGINT|HUGEINT|BIGNUM|DECIMAL\((?:1[6-9]|[23]\d),0\)")
 _STRUCT_TYPE_PATTERN = re.compile("STRUCT|TUPLE")
 _SAMPLE_PATTERN = re.compile(rf"{SAMPLE_PREFIX}\d+")
 _EXPRESSION_FIELDS = (
@@ -59,7 +61,8 @@ def find_parameter_conversions(request: PlanRequest) -> dict[str, list[str]]:
     """Return the number, Boolean, UUID and BLOB types that each parameter may be converted to.
 
     Keys are in lower case. A nested type is represented by its scalar types. For a request that
-    does not bind, each parameter has BIGINT and the types of all columns.
+    does not bind, each parameter has BIGINT and the types of all columns. Each float also has
+    `FLOAT_DEPENDENCE` if integers in place of the floats could select other rows.
     """
     conversions: dict[str, set[str]] = defaultdict(set)
     text_names = frozenset(
@@ -72,7 +75,42 @@ def find_parameter_conversions(request: PlanRequest) -> dict[str, list[str]]:
         declared = " ".join(column.type for table in request.tables for column in table.columns)
         for name, _ in request.parameter_types:
             conversions[name.lower()].update(["BIGINT", *_SCALAR_TYPE_PATTERN.findall(declared)])
+    floats = [name.lower() for name, item in request.parameter_types if item.startswith("DOUBLE")]
+    for name in floats if floats and _may_depend_on_floats(request) else ():
+        conversions[name].add(FLOAT_DEPENDENCE)
     return {name: sorted(types) for name, types in sorted(conversions.items()) if types}
+
+
+def _may_depend_on_floats(request: PlanRequest) -> bool:
+    """Return whether the SQL has an inexact operation that it lacks with integer parameters."""
+    # Both type names have six letters, so each expression keeps its position in the bound text.
+    types = tuple((name, t.replace("DOUBLE", "BIGINT")) for name, t in request.parameter_types)
+    try:
+        counts = _count_inexact_operations(request)
+        retyped = replace(request, parameter_types=types)
+        return bool(counts and counts - _count_inexact_operations(retyped))
+    except (InvalidContractError, SqlError):
+        return True
+
+
+def _count_inexact_operations(request: PlanRequest) -> Counter[tuple[str, int]]:
+    return Counter(
+        (query.name, operand["query_location"])
+        for query in analyze_request(request)
+        for node in query.bound.plan_nodes
+        for operand in (node.get("children", ()) if "expression_class" in node else ())
+        if _is_inexact(node, get_node_type(operand))
+    )
+
+
+def _is_inexact(node: Json, operand_type: str) -> bool:
+    """Return whether `node` rounds a wide integer, or may distinguish 1.0 from 1 as `hash` does."""
+    result_type = get_node_type(node)
+    if _FLOAT_TYPE_PATTERN.search(result_type):
+        return is_cast(node) and bool(_WIDE_INTEGER_PATTERN.search(operand_type))
+    is_numeric_cast = is_cast(node) and not _TEXT_TYPE_PATTERN.search(result_type)
+    is_harmless = result_type == "BOOLEAN" or is_numeric_cast
+    return bool(_FLOAT_TYPE_PATTERN.search(operand_type)) and not is_harmless
 
 
 def _unite_names(items: Iterable[_Names]) -> _Names:
