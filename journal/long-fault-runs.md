@@ -50,8 +50,9 @@ The three approval records name the rule and evaluation version 2, and the last 
 The product needed no change: an upgraded node evaluates such an approval again and refuses, even if an officer has endorsed it since. A simulator case and a mutation now show that.
 
 The checker now accepts a rule's approval of such a contract only if its record has version 2 and names the matching rule, the policy had that rule, and a node of the bank may still have run 0.6.0.
-It reports a renewal by an upgraded node, and any permit once all the bank's nodes have upgraded. A permit's record names no node, so in a bank with both releases only the renewal would show.
+It reports a renewal by an upgraded node, and any permit or release once all the bank's nodes have upgraded. A permit's record names no node, so in a bank with both releases only the renewal would show.
 A revocation of that rule now covers the contract. The refusal that the checker requires no longer counts as a failed delivery. With these changes, the recorded history passes.
+A review found that the first version also excused a release under an earlier permit, and a refusal for another cause. Both are now reported.
 
 ## A second pin
 

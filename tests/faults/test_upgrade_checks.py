@@ -135,6 +135,18 @@ def test_approval_of_0_6_0_excuses_no_other_violation(promise, add_violation):
 )
 def test_only_the_required_refusal_is_no_failed_delivery(fields, bank, reason, expected_count):
     script = create_conditional_script(**fields)
-    message = f"{bank} refused the contract"
+    message = f"{bank} refused the contract: an officer must review it"
     script.conditional["fetch"].update(outcome="refused", reason=reason, message=message)
     assert len(measure_availability(History(script.entries)).failures) == expected_count
+    script.conditional["fetch"].update(message=f"{bank} refused the contract: another cause")
+    assert len(measure_availability(History(script.entries)).failures) == 1
+
+
+def test_permit_of_0_6_0_excuses_no_release_after_the_upgrade():
+    script = create_conditional_script([("upgrade", "b/0", 100.3)])
+    script.entries[-1]["end"] = 100.4
+    script.conditional["fetch"].update(outcome="refused", reason="policy_violation", message="")
+    script.records["e"][:] = [record for record in script.records["e"] if record["time"] != 105]
+    for bank in "ab":
+        script.remove_record(bank, "permit", 105)
+    assert script.get_states()["P1"] == "invalid"

@@ -15,7 +15,7 @@ def check_approval(history):
         if record.get("user"):
             verdict.evidence["records of officers"] += 1
             verdict.violations += _check_officer_record(history, record)
-    for record in history.list_audit_records("approval", "permit"):
+    for record in history.list_audit_records("approval", "permit", "release", "estimate"):
         verdict.violations += _check_outdated_approval(history, record)
     for analysis in history.analyses.values():
         verdict.violations += _check_fetches(history, analysis)

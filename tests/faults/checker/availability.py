@@ -56,6 +56,7 @@ def _ends_outdated_approval(history, analysis, refusal):
     """Return whether an upgraded node refused what its bank had approved by a rule of 0.6.0."""
     return refusal["reason"] == "policy_violation" and any(
         refusal["message"].startswith(f"{bank} refused")
+        and "an officer must review it" in refusal["message"]
         and any(entry["start"] < refusal["end"] for entry in history.list_release_changes(bank))
         for source in history.list_lineage(analysis)
         for bank in source.outdated_approval_at
