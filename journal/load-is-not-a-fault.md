@@ -54,7 +54,7 @@ Without a fault it took 0.5 s.
 | Before | 0.6 s | 0.9 s | 1.1 s | 1.0 s | 0.9 s | 1.1 s |
 | After | 0.5 s | 0.6 s | 0.5 s | 0.8 s | 0.5 s | 2.1 s |
 
-`half_connected` varies: eight runs before took 1.0 to 2.0 s, and four after 0.6 to 2.1 s.
+`half_connected` varies: eight runs before took 1.0 to 2.0 s, and four after 0.6 to 2.1 s. [A later change](bugs/brief_connections_hide_isolation.md) removed the cause of the slowest ones.
 
 ## Not solved
 
