@@ -12,7 +12,10 @@
 - **Cost:** One more request to such a peer. A thief who has the storage key and a colluding member can now also make a member that was never held
   revoke scopes at a cold start, which officers must reinstate. A thief can cause one needless hold, which a test used to forbid. With a colluding
   member, whom the hold names, it can cause more until that member is removed. A witness keeps its size.
-- **Limit:** A witness that 0.6.0 created with a key that no member's document lists any more equals a peer's forgery, so it only restores the listed scopes.
+- **Third fix:** A witness that 0.6.0 created with a key that no member's document lists any more equals a peer's forgery, and started no hold. But that release can only have
+  run on a ledger that has not finalized the upgrade, and the rollback returns to such a ledger. So until `finalize`, any unverified witness with a missing record starts a hold, counted by its keeper
+  instead of its key. Meanwhile a dishonest member can cause needless holds, which name it. [A keeper that first answers after `finalize`](../limits/data-of-earlier-releases.md) starts none.
+  Only the simulator has shown this trigger. On real nodes, three rotations under 0.6.0 and two cold starts after the upgrade started no needless hold.
 - **Test:** `tests/simulation/membership/test_unverified_witnesses.py`. On real nodes, a rollback past a contract's revocation, followed by `revoke-node` of
   its signer, started no hold before the fix and one after it.
 - **Rejected options:** None was built.

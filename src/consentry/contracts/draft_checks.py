@@ -31,9 +31,10 @@ class DraftChecks(Struct, frozen=True):
     tables: list[tuple[str | None, str]]  # The (owner, table) pairs that the SQL names, sorted
     # By attachment name: why the query needs the spelling of one of its decimals or floats
     spelling_errors: dict[str, str] = {}
+    copied_names: tuple[str, ...] = ()  # Attachments whose decimals or floats it returns unchanged
 
     def check_frames(self, frame_names: Iterable[str]) -> None:
-        """Raises `InvalidContractError`. Only a frame's numbers may come from a CSV file."""
+        """Raises `InvalidContractError`. The numbers of `frame_names` may come from a CSV file."""
         for name in frame_names:
             if name in self.spelling_errors:
                 raise InvalidContractError(self.spelling_errors[name])

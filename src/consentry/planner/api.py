@@ -86,14 +86,17 @@ def find_draft_checks(request: PlanRequest) -> DraftChecks:
     """Raise `InvalidContractError` for invalid SQL or literals, and return the remaining checks."""
     queries = analyze_request(request)
     spelling_errors: dict[str, str] = {}
+    copied_names: set[str] = set()
     for query in queries:
-        spelling_errors = check_attached_numbers(query) | spelling_errors
+        errors, names = check_attached_numbers(query)
+        spelling_errors, copied_names = errors | spelling_errors, copied_names | names
     types = {name.lower(): type_name for name, type_name in request.parameter_types}
     return DraftChecks(
         tuple(check for query in queries for check in check_literals(query, types)),
         any(query.statement.has_unnamed_columns for query in queries),
         _sort_tables(key for query in queries for _, key in query.statement.reads),
         spelling_errors,
+        tuple(sorted(copied_names)),
     )
 
 

@@ -3,6 +3,7 @@
 import asyncio
 import re
 from collections.abc import Sequence
+from contextlib import AsyncExitStack
 from functools import partial
 
 from msgspec import structs
@@ -35,7 +36,7 @@ from consentry.ir.plan import (
 from consentry.model.conversion import suggest_name
 from consentry.model.durations import parse_duration, parse_optional_duration
 from consentry.model.encoding import compute_digest
-from consentry.model.errors import InvalidContractError, UnavailableError
+from consentry.model.errors import InvalidContractError, NotFoundError, UnavailableError
 from consentry.model.identity import User
 from consentry.policy.document import matches_member
 from consentry.runs.attachments import (
@@ -53,6 +54,7 @@ from consentry.runs.type_conflicts import plan_draft
 from consentry.runtime.priority import attribute_work
 from consentry.runtime.tasks import gather_or_cancel
 from consentry.transport.interface import Lane, Peer
+from consentry.wire.attachments import AttachedFrame, Attachment
 from consentry.wire.contract import (
     CONTRACT_FORMAT_VERSION,
     Conditions,
@@ -91,24 +93,28 @@ class Drafter:
     def _handle_prestart(self, peer: Peer, request: PrestartForkServer) -> None:
         self._resources.engine.prestart_fork_server()
 
-    async def create_contract(
-        self, user: User, draft: ContractDraft, *, is_preview: bool = False
+    async def create_contract(self, user: User, draft: ContractDraft) -> SignedContract:
+        async with AsyncExitStack() as stack:
+            return await self.open_contract(user, draft, stack)
+
+    async def open_contract(
+        self, user: User, draft: ContractDraft, stack: AsyncExitStack, *, is_preview: bool = False
     ) -> SignedContract:
-        """A preview renews no frame, so it must not be proposed."""
+        """Enter `open_attachments` on `stack`. A preview renews no frame, so never propose it."""
         with attribute_work(f"{self._resources.member}/{user.name}"):
             self._check_members(draft)
             if any(item.run_id is not None for item in draft.attachments.values()):
                 await self._require_catalogs_before_delivery(draft)
             # P2: an attached run's schema is a delivery, so no other request may reuse it.
-            attached = await self.attachments.resolve_attachments(user, draft)
-            async with self.attachments.guard_schemas(user, draft):
-                entry = await self._create_contract(user, draft, attached, is_preview)
-                unreviewed = await preview_unreviewed_conditions(self._resources, entry)
-                if unreviewed == Conditions():
-                    return entry
-                # As the contract's conditions, they need an officer of each owner that lacks them.
-                draft = replace(draft, conditions=draft.conditions.merge(unreviewed))
-                return await self._create_contract(user, draft, attached, is_preview)
+            attachments = self.attachments.open_attachments(user, draft)
+            attached = await stack.enter_async_context(attachments)
+            entry = await self._create_contract(user, draft, attached, is_preview)
+            unreviewed = await preview_unreviewed_conditions(self._resources, entry)
+            if unreviewed == Conditions():
+                return entry
+            # As the contract's conditions, they need an officer of each owner that lacks them.
+            draft = replace(draft, conditions=draft.conditions.merge(unreviewed))
+            return await self._create_contract(user, draft, attached, is_preview)
 
     async def _require_catalogs_before_delivery(self, draft: ContractDraft) -> None:
         """Raise `UnavailableError` now, since each retry would repeat the attached deliveries."""
@@ -313,9 +319,31 @@ class Drafter:
             check_token_terms(draft)
             request = replace(request, tokenized_columns=names)
             plan, checks = await plan_draft(self._contracts.plans, request, owned)
-        checks.check_frames(item.attachment.name for item in attached if item.frame)
+        checks.check_frames(
+            [
+                item.attachment.name
+                for item in attached
+                if item.attachment.name in checks.spelling_errors
+                and await self._has_frame_numbers(item.attachment)
+            ]
+        )
         await self._resources.engine.check_constants(checks.constants, parameters)
         return request, plan, checks
+
+    async def _has_frame_numbers(self, attachment: Attachment) -> bool:
+        """Return whether `attachment` is a frame, or a run that returned a frame's fractions."""
+        if isinstance(attachment, AttachedFrame):
+            return True
+        try:
+            contract = (await self._contracts.get_contract(attachment.contract_id)).contract
+        except NotFoundError:  # This member only received the result, and never had its source.
+            return False
+        for item in contract.attachments:
+            if await self._has_frame_numbers(item):
+                _, checks = await self._contracts.plans.plan_draft(contract.computation)
+                if item.name in checks.copied_names:
+                    return True
+        return False
 
     async def _prefetch_plan(
         self,

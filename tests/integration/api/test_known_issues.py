@@ -224,3 +224,19 @@ def test_text_of_a_csv_decimal_is_refused(analyst, tmp_path):
     sql = "SELECT 'EUR ' || total FROM attached.TOTALS, bank_02.payments"
     with pytest.raises(consentry.InvalidContractError, match="source's spelling"):
         analyst.submit(create_contract(sql), attachments={"Totals": path})
+
+
+def test_text_of_a_csv_decimal_is_refused_through_attached_runs(analyst, tmp_path):
+    def submit_query(expression, attachment):
+        sql = f"SELECT DISTINCT {expression} AS total FROM attached.s, bank_02.payments"
+        run = analyst.submit(create_contract(sql), attachments={"s": attachment})
+        return run, run.fetch_result(TIMEOUT_SECONDS).to_pylist()
+
+    (path := tmp_path / "totals.csv").write_text("total\n1.5\n")
+    run = path
+    for _ in range(2):
+        run, _ = submit_query("total", run)
+        with pytest.raises(consentry.InvalidContractError, match="source's spelling"):
+            submit_query("'EUR ' || total", run)
+    run, _ = submit_query("total * 2", run)
+    assert submit_query("'EUR ' || total", run)[1] == [{"total": "EUR 3.00"}]

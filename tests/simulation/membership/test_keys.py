@@ -49,8 +49,9 @@ class KeyMachine(AllianceMachine):
         self.signer.replace_keys(keys.signing_key, keys.storage_key)  # Fake steps need one key.
 
 
-async def start_alliance(seed, node_counts):
+async def start_alliance(seed, node_counts, is_upgrading=False):
     world = Alliance(seed, dict.fromkeys(MEMBERS, 1) | node_counts, KeyMachine)
+    world.is_upgrading = is_upgrading
     world.identities = {}
     for index, member in enumerate(world.members):
         endpoints = [Endpoint(f"10.0.0.{node.index}", 1, 2, 3) for node in member.node_ids]

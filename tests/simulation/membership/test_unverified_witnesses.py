@@ -110,9 +110,9 @@ async def lose_revocation_with_revoked_key():
     await require_refusal(workload)
 
 
-async def lose_revocation_with_lost_key(is_key_id_reused, expects_hold):
+async def lose_revocation_with_lost_key(is_key_id_reused, expects_hold, is_upgrading=False):
     """No peer reports the lost keys, like one on release 0.6.0 that has fetched a later version."""
-    workload = await start_alliance(0, {OWNER: 3})
+    workload = await start_alliance(0, {OWNER: 3}, is_upgrading)
     world, identity = workload.world, workload.world.identities[OWNER]
     await asyncio.sleep(100)
     snapshot = take_snapshot(world, OWNER)
@@ -185,8 +185,8 @@ def forge_witnesses(world, identity, forger):
     return tuple(Signed(OWNER, item.payload, item.signature) for item in documents)
 
 
-async def restart_healthy_member(forger=None):
-    workload = await start_alliance(0, {OWNER: 3})
+async def restart_healthy_member(forger=None, is_upgrading=False):
+    workload = await start_alliance(0, {OWNER: 3}, is_upgrading)
     world, officer, identity = (
         workload.world,
         workload.officers[OWNER],
@@ -199,7 +199,7 @@ async def restart_healthy_member(forger=None):
         replace_peer_handlers(
             world, GetWitness, lambda *_: forge_witnesses(world, identity, forger)
         )
-    if forger == "thief":
+    if forger == "thief" or (forger and is_upgrading):
         await restart_member(world)
         assert 0 < world.list_machines(OWNER)[0].services.resources.hold.epoch < FORGED_TIME
         await end_hold(world, OWNER)
@@ -294,10 +294,24 @@ def test_replaced_document_is_not_announced():
         run_simulation(replace_document_during_comparison())
 
 
-@pytest.mark.xfail(strict=True, raises=Violation, reason="the witness equals a peer's forgery")
+@pytest.mark.parametrize("is_key_id_reused", [False, True], ids=["unknown_id", "reused_id"])
 @pytest.mark.usefixtures("witnesses_without_mac")
-def test_witness_of_0_6_0_with_lost_key_starts_hold():
-    run_simulation(lose_revocation_with_lost_key(is_key_id_reused=False, expects_hold=True))
+def test_witness_of_0_6_0_with_lost_key_starts_hold(is_key_id_reused):
+    """A ledger on which that release can run has not finalized the upgrade."""
+    options = {"expects_hold": True, "is_upgrading": True}
+    run_simulation(lose_revocation_with_lost_key(is_key_id_reused, **options))
+    edit = Edit(ASK_MEMBER, "< _WITNESS_MAC_VERSION", "< 0")
+    with apply_mutation([edit]), pytest.raises(Violation, match="wrong hold state"):
+        run_simulation(lose_revocation_with_lost_key(is_key_id_reused, **options))
+
+
+@pytest.mark.usefixtures("witnesses_without_mac")
+def test_cold_start_during_the_upgrade_starts_no_hold():
+    run_simulation(restart_healthy_member(is_upgrading=True))
+
+
+def test_replayed_forgery_starts_one_hold_during_the_upgrade():
+    run_simulation(restart_healthy_member("peer", is_upgrading=True))
 
 
 @pytest.mark.xfail(

@@ -222,11 +222,50 @@ def test_computed_or_formatted_decimal_may_be_text(tmp_path, expression, expecte
     assert fetch_rows(sql, frame) == [(expected,)]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="JSON counts as a format")
-def test_json_text_of_a_decimal_is_refused(tmp_path):
-    sql = "SELECT (to_json(account) ->> '$') = '47.5' FROM attached.s"
-    with pytest.raises(InvalidContractError):
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "(to_json(account) ->> '$') = '47.5'",
+        "to_json(account) ->> '$'",
+        "to_json(account) = '47.5'",
+        "to_json(account)::VARCHAR",
+        "account::JSON::VARCHAR",
+        "length(to_json(account))",
+        "'NO' || json_array(account)",
+        "json_object('a', account) -> 'a' ->> '$'",
+        "json_group_array(account) ->> 0",
+        "json_pretty(to_json({'a': account}))",
+        "to_json(account::VARCHAR)",
+        "json_keys(json_object(account::VARCHAR, 1))",
+        "to_json(account)::DECIMAL(9, 2)::VARCHAR",
+        "list_transform([account], lambda x: to_json(x) ->> '$')",
+        "list_transform([account], lambda x: json_array(x) ->> 0)",
+        "list_transform([account], lambda x: concat(x))",
+        "list_aggr([account], 'string_agg')",
+    ],
+)
+def test_json_text_of_a_decimal_is_refused(tmp_path, expression):
+    sql = f"SELECT {expression} FROM attached.s"
+    with pytest.raises(InvalidContractError, match="source's spelling"):
         check_draft(sql, encode_csv(tmp_path, "account", ["47.5"]))
+    check_draft(sql, encode_csv(tmp_path, "account", ["47"]))
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "to_json(account)",
+        "json_object('name', 'a', 'score', account)",
+        "json_group_array(account)",
+        "json_group_object('a', account)",
+        "to_json(account)::DOUBLE > 47",
+        "json_array_length(json_array(account))",
+        "to_json(account) IS NULL",
+        "to_json(sum(account)) ->> '$'",
+    ],
+)
+def test_decimal_may_be_a_json_number(tmp_path, expression):
+    check_draft(f"SELECT {expression} FROM attached.s", encode_csv(tmp_path, "account", ["47.5"]))
 
 
 @pytest.mark.xfail(strict=True, raises=InvalidContractError, reason="It counts as measuring text")

@@ -1,7 +1,8 @@
 """Detects a rollback of all of a member's disks, from witnesses that other members keep.
 
 A witness names a random record of the member's ledger, and is signed once that record is on a
-majority. So only the loss of that record starts a hold: no peer can forge or misuse one.
+majority. So only the loss of that record starts a hold: no peer can forge or misuse one,
+once the member has finalized its upgrade from release 0.6.0.
 """
 
 import asyncio
@@ -50,6 +51,7 @@ _PUBLISH_WAIT_SECONDS = 0.5
 _CHECK_TIMEOUT_SECONDS = 3.0
 _CHECK_TURN_SECONDS = 0.2  # Lets the first node ask for all
 _RECHECK_SECONDS_MAX = 60.0
+_WITNESS_MAC_VERSION = 7
 _ANSWER_PREFIX = "witness_answer/"
 _HELD_KEY_PREFIX = "witness_hold/"  # Names a revoked or lost key whose witness has started a hold
 WITNESS_PREFIXES = (WITNESS_PREFIX, _ANSWER_PREFIX, *KEPT_PREFIXES)
@@ -300,11 +302,14 @@ class Witnesses:
             try:
                 resources.signer.verify(signed, Witness, UNREVOKED_KEYS)
             except (PermissionDeniedError, UnusableKeyError):
-                # One of release 0.6.0 with a lost key cannot be told from a forgery, so it starts
-                # no hold. The lists are read before new ones displace them.
+                # The lists are read before new ones displace them.
                 has_unverified_witness = True
                 if is_own_witness(resources.signer, signed):
                     await self._hold_if_lost(witness, member, signed.key_id)
+                elif resources.versions.get_active_version() < _WITNESS_MAC_VERSION:
+                    # One of release 0.6.0 with a lost key cannot be told from a forgery. A forger
+                    # can choose the key id, so the keeper's name stands for it.
+                    await self._hold_if_lost(witness, member, member.encode())
             else:
                 await self._hold_if_lost(witness, member)
         has_been_held = resources.ledger.get_last_local(HOLD_PREFIX) is not None

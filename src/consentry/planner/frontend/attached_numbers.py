@@ -55,7 +55,7 @@ _PRINTING_FUNCTIONS = frozenset(
 _COMPUTING_FUNCTIONS = frozenset(("+", "-", "*", "/", "//", "%", "sum", "avg", "round"))
 _OPAQUE_TABLE_TYPES = ("TABLE_FUNCTION", "EXPRESSION_LIST")
 _ACCEPTED_TESTS = ("IS NULL", "IS NOT NULL")
-_PRINTING_BODY_PATTERN = re.compile(f'{_PRINTING_CAST}|"concat"|"to_json"')  # Of a lambda
+_PRINTING_BODY_PATTERN = re.compile(f'{_PRINTING_CAST}|"concat"|"JSON"')  # Of a lambda
 _SAMPLE_PATTERN = re.compile(rf"{SAMPLE_PREFIX}\d+")
 _TEXT_PATTERN = re.compile("VARCHAR|JSON")
 _BOUND_FRACTION_PATTERN = re.compile("'(DECIMAL|FLOAT|DOUBLE)'")
@@ -71,9 +71,11 @@ _OriginKind = Literal[
     "parameter",
     "printed",
     "copied_number",
+    "copied_json",
+    "copied_json_text",
     "copied_text",
 ]
-_TEXT_KINDS = ("text", "printed", "copied_text")
+_TEXT_KINDS = ("text", "printed", "copied_json", "copied_json_text", "copied_text")
 
 
 class _Origin(NamedTuple):
@@ -81,7 +83,8 @@ class _Origin(NamedTuple):
 
     `converted` is text that the binder cast to a number, and `printed` is an attached number that
     was cast to text from a type with a fraction. Of those, `copied_number` is a value of the source
-    and no computed one, and `copied_text` contains its cast to text.
+    and no computed one, and `copied_text` contains its cast to text. `copied_json` contains it as a
+    JSON number, and `copied_json_text` contains the text of that.
     """
 
     kind: _OriginKind
@@ -91,8 +94,8 @@ class _Origin(NamedTuple):
 _Origins = frozenset[_Origin]
 
 
-def check_attached_numbers(query: AnalyzedQuery) -> dict[str, str]:
-    """Return `DraftChecks.spelling_errors`, or raise `InvalidContractError`."""
+def check_attached_numbers(query: AnalyzedQuery) -> tuple[dict[str, str], set[str]]:
+    """Return `spelling_errors` and `copied_names` of `DraftChecks`, or raise its refusal."""
     bound = query.bound
     numbers = {
         f"{ATTACHED_SCHEMA}.{table.table}.{column.name}": column.type
@@ -102,7 +105,7 @@ def check_attached_numbers(query: AnalyzedQuery) -> dict[str, str]:
     }
     parameters = _find_number_parameters(query)
     if not numbers and not parameters:
-        return {}
+        return {}, set()
     plan, nodes = bound.plan, bound.plan_nodes
     if any(map(_is_text_to_number_cast, nodes)):
         with report_sql_errors(query.name, ""), declare_reads(bound.tables):
@@ -112,7 +115,7 @@ def check_attached_numbers(query: AnalyzedQuery) -> dict[str, str]:
     printing_ids = [id(node) for node in nodes if _is_fraction_cast(node)]
     inexact_names = [name for name, item in numbers.items() if _has_inexact_text(item)]
     if not cast_ids and not inexact_names:
-        return {}
+        return {}, set()
     marks = dict.fromkeys(printing_ids, _mark_printing_cast)
     try:
         plan = replace_nodes(plan, marks | dict.fromkeys(cast_ids, _mark_implicit_cast))
@@ -124,10 +127,14 @@ def check_attached_numbers(query: AnalyzedQuery) -> dict[str, str]:
             _refuse_parameter(
                 query.name, "of a column", " or ".join(sorted({*parameters.values()}))
             )
-        return {}
+        return {}, set(map(_get_attachment_name, inexact_names))
     tracer = _Tracer(query.name, numbers, parameters, _find_opaque_origins(query, parameters))
     tracer.trace_relations(root)
-    return tracer.spelling_errors
+    return tracer.spelling_errors, tracer.copied_names
+
+
+def _get_attachment_name(column_name: str) -> str:
+    return column_name.split(".")[1].lower()
 
 
 def _find_number_parameters(query: AnalyzedQuery) -> dict[str, str]:
@@ -265,6 +272,7 @@ class _Tracer:
         self._origins: dict[Relation, list[_Origins]] = {}  # Of each output column
         self._recursions: dict[int, list[_Origins]] = {}  # By CTE index
         self.spelling_errors: dict[str, str] = {}
+        self.copied_names: set[str] = set()
 
     def trace_relations(self, root: Relation) -> None:
         relations, recursions = list_relations([root]), None
@@ -272,12 +280,18 @@ class _Tracer:
             recursions = dict(self._recursions)
             for relation in relations:
                 self._origins[relation] = self._trace_relation(relation)
-        self._record_copied_text(_unite_origins(self._origins[root]))
+        origins = _unite_origins(self._origins[root])
+        # A returned JSON number has the value of the source, as a returned decimal has.
+        self._record_copied_text(origins, includes_json=False)
+        self.copied_names = {
+            _get_attachment_name(item.name) for item in origins if item.kind.startswith("copied_")
+        }
 
-    def _record_copied_text(self, origins: _Origins) -> None:
-        for name in sorted(item.name for item in origins if item.kind == "copied_text"):
+    def _record_copied_text(self, origins: _Origins, *, includes_json: bool = True) -> None:
+        kinds = ("copied_text", "copied_json_text", *(["copied_json"] if includes_json else []))
+        for name in sorted(item.name for item in origins if item.kind in kinds):
             message = _describe_copied_text(self._query_name, name)
-            self.spelling_errors.setdefault(name.split(".")[1].lower(), message)
+            self.spelling_errors.setdefault(_get_attachment_name(name), message)
 
     def _trace_relation(self, relation: Relation) -> list[_Origins]:
         inputs = [self._origins[child] for child in relation.inputs]
@@ -370,13 +384,19 @@ class _Tracer:
         name = expression.name
         is_test = expression.type == "BOOLEAN" and name not in _ACCEPTED_TESTS
         if is_test or _is_measuring_text(expression):
-            self._record_copied_text(origins)
+            is_json_access = not is_test and (expression.kind == "cast" or name.startswith("json_"))
+            self._record_copied_text(origins, includes_json=not is_json_access)
         if name in _COMPUTING_FUNCTIONS:
             return frozenset(item for item in origins if item.kind != "copied_number")
+        if "JSON" in expression.type:
+            if expression.kind == "cast":  # As in `json_group_array`, which concatenates JSON texts
+                origins = _replace_kind(origins, "copied_json_text", "copied_json")
+            return origins | _replace_kind(origins, "copied_number", "copied_json")
         if "VARCHAR" not in expression.type:
-            return origins
-        is_printing = name in (_PRINTING_CAST, "concat") or any(
-            _PRINTING_CAST in child.detail for child in expression.children
+            return origins | _replace_kind(origins, "copied_json", "copied_number")
+        origins = _replace_kind(origins, "copied_json", "copied_json_text")
+        is_printing = name in (_PRINTING_CAST, *_PRINTING_FUNCTIONS) or any(
+            _PRINTING_BODY_PATTERN.search(child.detail) for child in expression.children
         )
         if is_printing and not _NUMBER_PATTERN.search(expression.type):
             return _replace_kind(origins, "copied_number", "copied_text")
