@@ -10,4 +10,4 @@
 - **Test:**
   `tests/integration/operations/test_key_recovery.py::test_recovery_does_not_end_without_a_running_node_of_an_earlier_rotation`
 - **Failed attempts:** None. Refusing whenever all reachable ledgers are blank was rejected, since a member that has lost every
-  disk would need all its machines first. It was [adopted later](end_recovery_discards_stopped_nodes.md).
+  disk would need all its machines first. It was [adopted later, and undone](end_recovery_discards_stopped_nodes.md).

@@ -29,4 +29,5 @@ test that is marked as an expected failure, or that asserts the limit which the 
 | Other members see only tables, columns and types | The catalog has parts of the policy, and the revoked escrows and counterparties | Requesters choose escrows and plan with them | `test_catalogs.py` |
 | `limits.memory_bytes` is the budget of all jobs | Two retries may each get a quarter in addition, within the [measured bound](../memory-budget.md) of 5/4 | An endless retry would block the others | `test_memory_budget.py` |
 | `end-recovery` needs a running majority | Their clocks must agree too | The hold needs the majority's time | `test_recovery.py` |
+| Confirmed data is never lost | `end-recovery` on a majority of replacements, while the only ledger is on a missing node | That node cannot be told from a destroyed one, and the command must work then. [A refusal](../bugs/end_recovery_discards_stopped_nodes.md) was tried and undone | `test_recovery.py` |
 | A function may return any frame, and use threads | pandas periods; over 512 threads | Periods would be delivered as other values; threads could exhaust the host | `test_functions.py` |

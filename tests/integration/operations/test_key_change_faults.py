@@ -30,7 +30,6 @@ def test_recovery_does_not_end_with_blank_ledgers_beside_a_revoked_backup(tmp_pa
         assert "bank_a/0 runs with a revoked key" in end_recovery(bank, exit_code=1)
 
         bank.kill_node(0)
-        assert "the only one may be at bank_a/0" in end_recovery(bank, exit_code=1)
         run_command("member", "replace-node", bank.member_directory, 0, "-o", tmp_path / "keys")
         for name in ("node.pem", "roster.json", "secrets.json"):
             shutil.copy(tmp_path / "keys" / name, bank.node_directories[0])

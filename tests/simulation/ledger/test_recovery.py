@@ -55,7 +55,7 @@ def test_decided_audit_record_is_listed_by_every_majority(key, edit):
         run_simulation(list_decision_without_its_coordinator(record))
 
 
-async def end_recovery_with_blank_majority(node_count):
+async def end_recovery_with_replaced_majority(node_count):
     scenario = await Scenario.start(0, node_count)
     first, majority_count = scenario.machines[0], node_count // 2 + 1
     await first.process.create_task(first.ledger.append([RECORD]))
@@ -65,27 +65,39 @@ async def end_recovery_with_blank_majority(node_count):
     for machine in scenario.machines[:majority_count]:
         machine.restore()
         machine.boot()
-
-    async def end_recovery():
-        await asyncio.sleep(5)
-        await first.process.create_task(first.ledger.end_recovery_wait("admin", "test"))
-
+    await asyncio.sleep(5)
     with suppress(ConflictError):
-        await end_recovery()
-    scenario.world.require(not first.ledger.is_active, "durability", "blank ledgers serve")
-    assert first.ledger.get_last_local("hold/") is None
-    scenario.machines[-1].boot()
-    await end_recovery()
-    assert first.ledger.get_local(RECORD.key) == RECORD
+        await first.process.create_task(first.ledger.end_recovery_wait("admin", "test"))
+    await asyncio.sleep(5)
+    return scenario
 
 
 @pytest.mark.parametrize("node_count", [3, 5])
-def test_recovery_does_not_end_with_blank_ledgers_while_a_node_is_missing(node_count):
-    run_simulation(end_recovery_with_blank_majority(node_count))
+def test_majority_of_replacements_ends_the_recovery_with_a_hold(node_count):
+    async def run_scenario():
+        scenario = await end_recovery_with_replaced_majority(node_count)
+        ledger = scenario.machines[0].ledger
+        scenario.world.require(ledger.is_active, "liveness", "the replacements still wait")
+        assert ledger.get_last_local("hold/") is not None
+
+    run_simulation(run_scenario())
     target = "ledger.replication.recovery:Recovery.waive_missing_nodes"
-    edit = Edit(target, "state.is_complete and state.record is not None", "True")
-    with apply_mutation([edit]), pytest.raises(Violation, match="blank ledgers"):
-        run_simulation(end_recovery_with_blank_majority(node_count))
+    edit = Edit(target, "state.is_complete and state.record is None", "state.record is None")
+    with apply_mutation([edit]), pytest.raises(Violation, match="still wait"):
+        run_simulation(run_scenario())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a forced recovery leaves the only ledger behind"
+)
+def test_forced_recovery_of_replacements_keeps_the_records_of_a_returning_node():
+    async def run_scenario():
+        scenario = await end_recovery_with_replaced_majority(3)
+        scenario.machines[-1].boot()
+        await asyncio.sleep(30)
+        return scenario.machines[0].ledger.get_local(RECORD.key)
+
+    assert run_simulation(run_scenario()) == RECORD
 
 
 def test_end_of_recovery_with_disagreeing_clocks_has_no_effect():

@@ -122,12 +122,13 @@ class Recovery:
             )
         if self._is_finished:
             raise ConflictError(f"node {self._environment.node} is not waiting for recovery")
-        state = self._history.get_state()  # A directory that has never started has no record.
-        if missing_nodes and not (state.is_complete and state.record is not None):
+        # Unlike a replacement, a directory from `member init` may be blank unintentionally.
+        state = self._history.get_state()
+        if missing_nodes and state.is_complete and state.record is None:
             raise ConflictError(
-                "no reachable node has a whole ledger, so the only one may be at "
+                "the reachable directories have never started, so the only whole ledger may be at "
                 f"{' or '.join(map(str, missing_nodes))}. Start those nodes, or restore a backup. "
-                "If all disks and backups are lost, start a replacement of every node first"
+                "If all disks and backups are lost, replace the reachable nodes first"
             )
         environment = self._environment
         now = environment.get_time()
