@@ -9,9 +9,9 @@ from consentry.policy.variables import RULE_DIALECT, VARIABLES
 
 _ANY_PARAMETER = "*"
 _ORDER_OPERATORS = ("_<_", "_<=_", "_>_", "_>=_")
-_EQUALITY_OPERATORS = ("_==_", "_!=_", "@in")
+EQUALITY_OPERATORS = ("_==_", "_!=_", "@in")
 _TEXT_TESTS = ("startsWith", "endsWith", "contains", "matches")
-COMPARISON_OPERATORS = (*_EQUALITY_OPERATORS, *_ORDER_OPERATORS)
+COMPARISON_OPERATORS = (*EQUALITY_OPERATORS, *_ORDER_OPERATORS)
 LOGICAL_OPERATORS = ("_&&_", "_||_", "!_")
 _KINDS_BY_TYPE = {"string": "text", "int": "number", "bool": "bool"}
 
@@ -89,7 +89,7 @@ def _infer_call(node: Node, operands: list[Operand], comparisons: _Comparisons) 
         case "@in", (_, Node("identifier", "contract.parameters")):
             return _BOOLEAN
         case operator, _ if operator in (*COMPARISON_OPERATORS, *_TEXT_TESTS):
-            is_computed = united.is_computed or operator not in _EQUALITY_OPERATORS
+            is_computed = united.is_computed or operator not in EQUALITY_OPERATORS
             for subject, other in (operands, operands[::-1]):
                 if operator in _ORDER_OPERATORS:
                     bounds = tuple(item for item in other.literals if isinstance(item, str))

@@ -36,6 +36,7 @@ from consentry.policy.parameter_readings import (
     iter_readings,
     iter_typed_readings,
     reads_parameters,
+    resolve_presence_tests,
 )
 from consentry.policy.variables import (
     RULE_DIALECT,
@@ -441,7 +442,7 @@ class _Matcher:
                 return True
             raise
         is_passed = is_match == (action == "approve") and not self.ambiguous_names
-        if is_passed and (names := self._list_evading_floats(expression)):
+        if is_passed and (names := self._list_evading_floats(expression, is_match=is_match)):
             self.ambiguous_names, self.is_unknown = names, not is_match
             return True
         if "template_hash" not in expression:
@@ -460,20 +461,34 @@ class _Matcher:
         self.ambiguous_names = [_TEMPLATE_HASH]
         return True
 
-    def _list_evading_floats(self, expression: str) -> list[str]:
+    def _list_evading_floats(self, expression: str, *, is_match: bool) -> list[str]:
         """P1: return the floats that `expression` may test as integers, unlike the SQL."""
+        if "parameters" not in expression:
+            return []
+        written = respell_parameters(self._get_variable(_PARAMETERS), expression)
+        resolved = resolve_presence_tests(expression, written)
+
+        def passes_test(name: str, value: float) -> bool:
+            reading = written | {key: value for key in written if key.lower() == name.lower()}
+            with suppress(EvaluationError):
+                return self._evaluate_reading(expression, reading) == is_match
+            return False
+
         names = [
             f"${item.name}"
             for item in self._contract.parameters
             if may_evade_integer_test(
-                self._contract.computation, item, self._conversions.get(item.name.lower(), ())
+                self._contract.computation,
+                item,
+                self._conversions.get(item.name.lower(), ()),
+                partial(passes_test, item.name),
             )
-            and reads_parameters(expression, [item.name.lower()], ignores_float_tests=True)
+            and reads_parameters(resolved, [item.name.lower()], ignores_float_tests=True)
         ]
         if names:
             # CEL cannot read this map, so only a `when` that other fields decide has a value.
             with suppress(EvaluationError):
-                self._evaluate_reading(expression, {"": object()})
+                self._evaluate_reading(resolved, {"": object()})
                 return []
         return names
 

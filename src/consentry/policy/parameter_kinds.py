@@ -5,8 +5,9 @@ for a large one. A kind is a SQL type without its width.
 """
 
 import datetime
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 from decimal import Decimal
+from math import inf, nextafter
 from typing import Any
 
 from consentry.contracts.parameters import create_parameters, get_python_value
@@ -51,14 +52,23 @@ def keeps_limit_kind(
 
 
 def may_evade_integer_test(
-    computation: PlanRequest, parameter: Parameter, conversions: Collection[str]
+    computation: PlanRequest,
+    parameter: Parameter,
+    conversions: Collection[str],
+    passes_test: Callable[[float], bool],
 ) -> bool:
-    """P1: return whether `parameter` may deliver more than an integer that CEL finds equal."""
+    """P1: return whether `parameter` may deliver more than an integer that CEL finds equal.
+
+    `passes_test` returns whether the rule has the same result for another value of `parameter`.
+    """
     if FLOAT_DEPENDENCE in conversions:
         # No integer can replace the rate in `cents * $rate`: journal/limits/fractional-factors.md
+        # A test that passes an adjacent fraction gains nothing from reviewing the whole float.
         value = get_python_value(parameter)
-        is_fraction = isinstance(value, float) and not value.is_integer()
-        is_harmless = is_only_compared_or_multiplied if is_fraction else is_only_compared
+        allows_fraction = isinstance(value, float) and (
+            not value.is_integer() or any(passes_test(nextafter(value, x)) for x in (-inf, inf))
+        )
+        is_harmless = is_only_compared_or_multiplied if allows_fraction else is_only_compared
         if not is_harmless(computation, parameter.name):
             return True
     return _get_kind(parameter) in ("DECIMAL", "DOUBLE") and (

@@ -15,6 +15,7 @@ from consentry.ir.plan import PlanRequest
 from consentry.model.errors import InvalidRequestError
 from consentry.policy.comparisons import (
     COMPARISON_OPERATORS,
+    EQUALITY_OPERATORS,
     LOGICAL_OPERATORS,
     get_compared_operand,
 )
@@ -45,6 +46,9 @@ _TIME_TEXT = re.compile(r"\d{1,2}(:\d{1,2}){1,2}(?!\d)", re.ASCII)
 _NUMBER_LITERAL = re.compile(r"(?<![\w.])-?\d+(?:\.\d+)?(?:[eE][-+]?\d+)?")
 _TOKEN = re.compile(rf"{STRING_LITERAL_PATTERN}|&&|\|\||\w+(?:\s*\()?|.", re.DOTALL)
 _PARAMETERS = Node("identifier", "contract.parameters")
+_HAS_CALL = re.compile(
+    rf"{STRING_LITERAL_PATTERN}|\bhas\(\s*contract\.parameters\.(?P<name>\w+)\s*\)", re.DOTALL
+)
 _SIZE_TEST = re.compile(r"\bsize\s*\([\w.\s]*\)\s*[<>=!]=?\s*\d+(?![\w.])")
 # A whole term that gives an optional parameter a default. Its groups are the two branches.
 _BRANCH = r"((?:[^()?:]|\((?:[^()]|\([^()]*\))*\))*)"
@@ -143,13 +147,20 @@ def iter_number_readings(parameters: dict[str, Any]) -> Iterator[dict[str, Any]]
     yield numbers
 
 
+def resolve_presence_tests(expression: str, names: Collection[str]) -> str:
+    """Replace each `has(contract.parameters.NAME)` by whether `names` contains NAME."""
+    return _HAS_CALL.sub(
+        lambda match: str(match["name"] in names).lower() if match["name"] else match[0], expression
+    )
+
+
 def reads_parameters(
     expression: str, names: Collection[str], *, ignores_float_tests: bool = False
 ) -> bool:
     """Return whether `expression` may read one of the parameters `names`, given in lower case.
 
     `ignores_float_tests` omits the reads for which an integer and a float are interchangeable:
-    a test for presence, and a direct comparison with float literals.
+    a read of the names, a comparison with floats, and a test for equality with non-numeric text.
     """
     if not (names and expression):
         return False
@@ -176,19 +187,41 @@ def _get_selected_name(node: Node) -> str | None:
 
 
 def _remove_float_tests(node: Node) -> Node:
-    operands = [item for item in node.children if _get_selected_name(item) is None]
-    if node.kind == "call" and (
-        node.text in LOGICAL_OPERATORS  # `has(a.b)` has the syntax tree of `a.b`.
-        or (node.text in COMPARISON_OPERATORS and operands and all(map(_is_float, operands)))
-    ):
-        return replace(node, children=tuple(map(_remove_float_tests, operands)))
-    if node == Node("call", "size", (_PARAMETERS,)):
-        return Node("constant")
-    return replace(node, children=tuple(map(_remove_float_tests, node.children)))
+    children = node.children
+    others = tuple(item for item in children if not _is_parameter_value(item))
+    match node:
+        case Node("comprehension", _, (items, step)) if items == _PARAMETERS:
+            children = (step,)  # It iterates over the names.
+        case Node("call", "@in", (name, mapping)) if mapping == _PARAMETERS:
+            children = (name,)
+        case Node("call", "size", (mapping,)) if mapping == _PARAMETERS:
+            children = ()
+        case Node("call", "_==_" | "_!=_") if {*children} == {_PARAMETERS, Node("map")}:
+            children = ()
+        case Node("call", operator) if operator in LOGICAL_OPERATORS:
+            children = others  # A Boolean parameter
+        case Node("call", operator) if operator in COMPARISON_OPERATORS and others:
+            if all(_is_non_integer(item, operator) for item in others):
+                children = ()
+    return replace(node, children=tuple(map(_remove_float_tests, children)))
 
 
-def _is_float(node: Node) -> bool:
-    return all(map(_is_float, node.children)) if node.kind == "list" else type(node.value) is float
+def _is_parameter_value(node: Node) -> bool:
+    match node:
+        case Node("call", "double" | "string", (operand,)):
+            return _is_parameter_value(operand)
+        case Node("call", "_[_]", (mapping, Node("string" | "identifier"))):
+            return mapping == _PARAMETERS
+    return False
+
+
+def _is_non_integer(node: Node, operator: str) -> bool:
+    """Return whether `node` is a literal with which `operator` does not test for an integer."""
+    if node.kind == "list":
+        return all(_is_non_integer(item, operator) for item in node.children)
+    if node.kind == "string":
+        return operator in EQUALITY_OPERATORS and parse_number(node.text.strip()) is None
+    return type(node.value) is float
 
 
 def is_boolean(value: Any) -> bool:

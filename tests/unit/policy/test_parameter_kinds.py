@@ -165,6 +165,18 @@ def test_float_does_not_pass_an_approving_when(sql, value, expected, condition, 
         ("contract.parameters.p < 1000.0", 1000.0, "approve"),
         ("has(contract.parameters.q) && contract.parameters.q < 1000", 1000.0, "approve"),
         ("contract.parameters.p < 1000 && contract.title == 'other'", 1000.0, "approve"),
+        ("contract.parameters.exists(k, contract.parameters[k] == 'ACC1')", 1000.0, "approve"),
+        ("string(contract.parameters.p) in ['ACC1', 'ACC2']", 1000.0, "approve"),
+        ("contract.parameters.p in ['ACC1', '1']", 1000.0, "review"),
+        ("contract.parameters.exists(k, !(k in ['p', 'q']))", 1000.0, "approve"),
+        ("contract.parameters == {}", 1000.0, "approve"),
+        ("contract.parameters == {'p': 1}", 1000.0, "review"),
+        ("double(contract.parameters.p) < 0.5", 1000.0, "approve"),
+        ("double(contract.parameters.p) < double(1000)", 1000.0, "review"),
+        ("has(contract.parameters.p) ? contract.parameters.p < 0.5 : true", 1000.0, "approve"),
+        ("has(contract.parameters.P) ? contract.parameters.P < 1000 : false", 1000.0, "review"),
+        ("has(contract.parameters.days) && contract.parameters.p < 1000", 1000.0, "approve"),
+        ("contract.parameters.days && contract.parameters.p < 1000", 1000.0, "review"),
     ],
 )
 def test_float_does_not_pass_a_rejecting_when(when, value, expected, action):
@@ -236,6 +248,7 @@ def test_value_is_converted_only_if_that_is_exact(default, value, expected):
         ("1.0e-3 <= contract.parameters.p && contract.max_runs < 100", "approve"),
         ("!has(contract.parameters.p) || contract.parameters.p in [0.25, 0.5]", "approve"),
         ("size(contract.parameters) <= 3", "approve"),
+        ("has(contract.parameters.p)", "approve"),
     ],
 )
 def test_when_with_only_float_bounds_approves_a_float(when, expected):

@@ -6,11 +6,14 @@ from contextlib import suppress
 
 import duckdb
 import pytest
+from msgspec.structs import replace
 
 from consentry.dialect.database import SqlError
 from consentry.model.errors import InvalidContractError
+from consentry.planner.frontend.parameter_conversions import _TEXT_FUNCTIONS
 from consentry.planner.frontend.requests import analyze_request
 from consentry.planner.frontend.validation import parse_select
+from tests.support.policies import create_contract
 from tests.unit.policy.test_typed_readings import (
     ROW,
     create_typed_contract,
@@ -114,6 +117,61 @@ def test_no_function_converts_text_unseen(connection):
     assert len(tested_positions) == len(POSITIONS)
 
 
+def test_each_text_function_is_executed_and_converts_no_text_unseen(connection):
+    policy, _ = list_policies("contract.parameters.p.matches('^42$')")
+    operands = ["1", "42", "'42'", "[42]", "['42']", "'{}'", "'%s'", "lambda x: x = '42'"]
+    # The binder's names for syntax, and a function that needs a struct
+    forms = {name: [f"? {name} 42"] for name in ("IS DISTINCT FROM", "IS NOT DISTINCT FROM")}
+    forms |= {name: [f"? {name} '42'"] for name in ("=", "!=", "<", "<=", ">", ">=")}
+    forms |= {"__between": ["? BETWEEN 42 AND 42"], "struct_pack": ["struct_pack(a := ?)"]}
+    forms |= {"struct_extract": ["struct_extract({'a': ?}, 'a')"], "flatten": ["flatten([[?]])"]}
+    forms |= {name: [f"{name}(?, '42', '!')"] for name in ("like_escape", "ilike_escape")}
+    forms |= {"hamming": ["hamming(?, '142')"]}
+    arities = connection.execute(FUNCTIONS_SQL.replace("'macro'", "'macro', 'window'")).fetchall()
+    for name, count in (item for item in arities if item[0] in _TEXT_FUNCTIONS - forms.keys()):
+        suffix = " OVER ()" * (name in ("lag", "lead", "first_value", "last_value", "nth_value"))
+        choices = operands if count < 3 else ["1", "'42'"]
+        forms.setdefault(name, []).extend(
+            f'"{name}"({", ".join([*others[:index], operand, *others[index:]])}){suffix}'
+            for others in itertools.product(choices, repeat=count - 1)
+            for index, operand in itertools.product(range(count), ("?", "[?]"))
+        )
+    executed, approved = set(), []
+    for name, calls in forms.items():
+        for sql in (f"SELECT {call.replace('?', '$p')} FROM t" for call in calls):
+            if fetch_text(connection, sql, "042") is not None:
+                executed.add(name)
+                if is_converted(connection, sql):
+                    contract = create_typed_contract(sql, "042")
+                    approved += [sql] * (get_action(contract, policy) == "approve")
+    assert not approved
+    assert executed == _TEXT_FUNCTIONS
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        *("string_to_array($p, ',')", "list_append([$p], account)", "[account] && [$p]"),
+        *("list_intersect([account], [$p])", "array_position([$p], account) > 0", "$p[1:4]"),
+        *("list_distinct([$p])", "left($p, 4) = right(account || $p, 4)", "rtrim($p)"),
+        *("lpad($p, 10, '0')", "regexp_replace($p, '-', '', 'g')", "char_length($p) = 10"),
+        *("damerau_levenshtein(account, $p) <= 1", "greatest(account, $p)", "max_by($p, id)"),
+        *("format('{}', $p)", "json_object('a', $p)", "approx_count_distinct($p) / count(*)"),
+        *("account COLLATE NOCASE = $p", "account COLLATE NOACCENT = $p", "substr($p, 2)"),
+        pytest.param(
+            "account = $p COLLATE NOCASE",
+            marks=pytest.mark.xfail(strict=True, reason="The binder folds the operand of COLLATE"),
+        ),
+    ],
+)
+def test_text_function_needs_no_review(expression):
+    for value in ("0047110815", "+4712345678", "9e107d9d-372b-4682-abd8-1d3542a419d6"):
+        contract = create_typed_contract(f"SELECT {expression} FROM t", value)
+        assert is_plannable(contract)
+        for policy in list_policies(f"size(contract.parameters.p) != {len(value)}"):
+            assert get_action(contract, policy) == "approve"
+
+
 def fetch_number(connection, sql, value):
     with suppress(duckdb.Error):
         sql = f"SELECT TRY_CAST(({sql}) AS HUGEINT)"
@@ -132,6 +190,11 @@ def test_no_function_distinguishes_a_float_from_an_integer_unseen(connection):
         "(SELECT max(v) FROM (SELECT ? AS v UNION SELECT large_id))",
         "list_transform([?], lambda v: v + large_id)[1]",
         "(SELECT count(*) FROM unnest([? + 9007199254740991]) c(v) WHERE v = large_id)",
+        "(SELECT v FROM unnest([(? + 9007199254740992)::BIGINT]) c(v))",
+        "large_id::DECIMAL(30,2) = ? + 9007199254740991.0",
+        "large_id = (? + 9007199254740992.0)::BIGINT",
+        "large_id = coalesce(? + 9007199254740991, 0)",
+        "(SELECT len(v) + id FROM (SELECT 'over ' || ? AS v))",
     ]
     policies = list_policies("contract.parameters.p != 1")
     tested, approved = [], []
@@ -163,7 +226,24 @@ def test_no_function_distinguishes_a_float_from_an_integer_unseen(connection):
             "approve",
         ),
         ("WITH c AS (SELECT $p AS v) FROM t, c WHERE amount > v", 2.0, "approve"),
+        ("FROM t WHERE card > $p * 100", 900.0, "approve"),
+        ("SELECT id, $p AS threshold FROM t WHERE card > $p", 100.5, "approve"),
+        ("FROM t WHERE card > coalesce($p, 0)", 100.5, "approve"),
+        (
+            "SELECT 'over ' || $p, count(*) FROM t WHERE card > $p ORDER BY 2 LIMIT 9",
+            2.5,
+            "approve",
+        ),
+        ("WITH c AS (FROM t WHERE card > $p) SELECT 'over ' || $p, id FROM c", 2.5, "approve"),
+        ("SELECT sum(amount) * (1 + $p) FROM t", 0.5, "approve"),
+        ("SELECT account = '' || $p FROM t", 2.0, "review"),
         ("FROM t WHERE card = $p + 4000000000000000000", 0.5, "review"),
+        pytest.param(
+            "FROM t WHERE large_id * 1.0 = $p + (large_id - 1.0)",
+            0.5,
+            "review",
+            marks=pytest.mark.xfail(strict=True, reason="Its types are those of a sum of amounts"),
+        ),
         pytest.param(
             "FROM t WHERE large_id = $p * 18014398509481984",
             0.5,
@@ -175,3 +255,34 @@ def test_no_function_distinguishes_a_float_from_an_integer_unseen(connection):
 def test_float_needs_a_review_only_if_it_may_round_an_integer(sql, value, expected):
     for policy in list_policies("contract.parameters.p < 0"):
         assert get_action(create_typed_contract(sql, value), policy) == expected
+
+
+@pytest.mark.parametrize(
+    ("condition", "expected"),
+    [
+        ("card > $q + 1 AND rate > 1 - $p", "approve"),
+        ("card = $p + $q + 4000000000000000000", "review"),
+        ("card = $q + $p + 4000000000000000000", "review"),
+    ],
+)
+def test_float_needs_no_review_for_the_rounding_of_another(condition, expected):
+    typed = create_typed_contract(f"FROM t WHERE {condition}", 0.25).computation
+    contract = create_contract(sql=typed.queries[0][1], values={"p": 0.25, "q": 100.5})
+    contract = replace(contract, computation=replace(contract.computation, tables=typed.tables))
+    for policy in list_policies("contract.parameters.p < 0"):
+        assert get_action(contract, policy) == expected
+
+
+@pytest.mark.parametrize(
+    ("when", "expected"),
+    [
+        ("contract.parameters.p > 10", "approve"),
+        ("contract.parameters.p > 2", "approve"),
+        ("!(contract.parameters.p in [1, 2])", "review"),
+        ("contract.parameters.p < 2 || contract.parameters.p > 2", "review"),
+    ],
+)
+def test_whole_factor_needs_a_review_only_if_the_rule_passes_no_adjacent_fraction(when, expected):
+    contract = create_typed_contract("SELECT max(card) > $p * min(card) FROM t", 2.0)
+    for policy in list_policies(when):
+        assert get_action(contract, policy) == expected

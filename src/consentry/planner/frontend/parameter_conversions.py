@@ -6,7 +6,7 @@ its text is in `_TEXT_FUNCTIONS`.
 
 import re
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 
 import msgspec
@@ -18,7 +18,7 @@ from consentry.dialect.database import Json, SqlError, bind_query
 from consentry.dialect.syntax import format_expression, iter_nodes, replace_nodes
 from consentry.ir import relations
 from consentry.ir.expressions import Expression, UnsupportedError
-from consentry.ir.plan import FLOAT_DEPENDENCE, PlanRequest
+from consentry.ir.plan import FLOAT_DEPENDENCE, RESULT_QUERY, PlanRequest
 from consentry.model.errors import InvalidContractError
 from consentry.planner.frontend.implicit_casts import is_cast
 from consentry.planner.frontend.parameters import SAMPLE_PREFIX
@@ -33,6 +33,7 @@ _SERIALIZED_DECIMAL_PATTERN = re.compile(r'"width":(\d+)(?:,"scale":(\d+))?')
 _TEXT_TYPE_PATTERN = re.compile("VARCHAR|JSON|VARIANT")
 _FLOAT_TYPE_PATTERN = re.compile("FLOAT|DOUBLE")
 _WIDE_INTEGER_PATTERN = re.compile(r"BIGINT|HUGEINT|BIGNUM|DECIMAL\((?:1[6-9]|[23]\d),0\)")
+_DECIMAL_TYPE_PATTERN = re.compile(r"DECIMAL\((\d+),(\d+)\)")
 _STRUCT_TYPE_PATTERN = re.compile("STRUCT|TUPLE")
 _SAMPLE_PATTERN = re.compile(rf"{SAMPLE_PREFIX}\d+")
 _EXPRESSION_FIELDS = (
@@ -40,7 +41,7 @@ _EXPRESSION_FIELDS = (
     *("keys", "aggregates", "sort_keys", "clauses"),
 )
 _UNTRACED_OPERATORS = ("LOGICAL_PIVOT", "LOGICAL_EXPRESSION_GET")
-_COUNTING_FUNCTIONS = frozenset(("count", "len", "length", "array_length"))
+_COUNTING_FUNCTIONS = frozenset(("count", "len", "length", "array_length", "approx_count_distinct"))
 # These compare, search, measure, split, join or select text, and parse none.
 _TEXT_FUNCTIONS = _COUNTING_FUNCTIONS.union(
     ("IS DISTINCT FROM", "IS NOT DISTINCT FROM"),
@@ -50,9 +51,23 @@ _TEXT_FUNCTIONS = _COUNTING_FUNCTIONS.union(
     str_split split md5 sha256 hash list_value list_contains list_has list_has_any list_has_all
     list_position array_contains array_has array_has_any array_extract list_extract list_filter
     list_transform struct_pack struct_extract row min max first last any_value arg_min arg_max list
-    array_agg string_agg lag lead first_value last_value""".split(),  # noqa: SIM905
+    array_agg string_agg lag lead first_value last_value nth_value string_to_array split_part left
+    right substr substring array_slice list_slice ltrim rtrim lpad rpad reverse lcase ucase
+    strip_accents translate regexp_replace regexp_extract regexp_extract_all regexp_split_to_array
+    string_split_regex char_length character_length strlen damerau_levenshtein editdist3 jaccard
+    hamming sha1 greatest least max_by min_by argmax argmin mode group_concat listagg format printf
+    json_object json_array list_concat list_cat array_concat array_cat list_intersect
+    array_intersect && @> <@ array_has_all array_position list_indexof list_element list_distinct
+    array_distinct list_unique flatten""".split(),  # noqa: SIM905
 )
 _UNKNOWN_NUMBER_TYPES = "BIGINT DOUBLE"
+_COMPARISON_FUNCTIONS = ("=", "!=", "<", "<=", ">", ">=")
+# These output the columns of their last input unchanged.
+_PASS_THROUGH_OPERATORS = (
+    *("LOGICAL_ORDER_BY", "LOGICAL_LIMIT", "LOGICAL_DISTINCT", "LOGICAL_MATERIALIZED_CTE"),
+)
+_FLOAT_DIGIT_COUNT = 15  # A DOUBLE represents each integer of this many digits.
+_ISOLATED_FLOAT_COUNT_MAX = 8  # Each costs one bind.
 
 _Names = frozenset[str]
 
@@ -61,8 +76,8 @@ def find_parameter_conversions(request: PlanRequest) -> dict[str, list[str]]:
     """Return the number, Boolean, UUID and BLOB types that each parameter may be converted to.
 
     Keys are in lower case. A nested type is represented by its scalar types. For a request that
-    does not bind, each parameter has BIGINT and the types of all columns. Each float also has
-    `FLOAT_DEPENDENCE` if integers in place of the floats could select other rows.
+    does not bind, each parameter has BIGINT and the types of all columns. A float also has
+    `FLOAT_DEPENDENCE` if an integer in its place could select other rows.
     """
     conversions: dict[str, set[str]] = defaultdict(set)
     text_names = frozenset(
@@ -75,42 +90,130 @@ def find_parameter_conversions(request: PlanRequest) -> dict[str, list[str]]:
         declared = " ".join(column.type for table in request.tables for column in table.columns)
         for name, _ in request.parameter_types:
             conversions[name.lower()].update(["BIGINT", *_SCALAR_TYPE_PATTERN.findall(declared)])
-    floats = [name.lower() for name, item in request.parameter_types if item.startswith("DOUBLE")]
-    for name in floats if floats and _may_depend_on_floats(request) else ():
-        conversions[name].add(FLOAT_DEPENDENCE)
+    for name in _list_inexact_floats(request):
+        conversions[name.lower()].add(FLOAT_DEPENDENCE)
     return {name: sorted(types) for name, types in sorted(conversions.items()) if types}
 
 
-def _may_depend_on_floats(request: PlanRequest) -> bool:
-    """Return whether the SQL has an inexact operation that it lacks with integer parameters."""
-    # Both type names have six letters, so each expression keeps its position in the bound text.
-    types = tuple((name, t.replace("DOUBLE", "BIGINT")) for name, t in request.parameter_types)
+def _list_inexact_floats(request: PlanRequest) -> list[str]:
+    """Return the float parameters that cause an inexact operation which integers do not."""
+    floats = [name for name, item in request.parameter_types if item.startswith("DOUBLE")]
     try:
-        counts = _count_inexact_operations(request)
-        retyped = replace(request, parameter_types=types)
-        return bool(counts and counts - _count_inexact_operations(retyped))
+        if not floats or not (counts := _count_inexact_operations(request, floats)):
+            return []
+        integer_counts = _count_inexact_operations(request, ())
+        if not counts - integer_counts:
+            return []
+        if not 1 < len(floats) <= _ISOLATED_FLOAT_COUNT_MAX:
+            return floats
+        names = [n for n in floats if _count_inexact_operations(request, [n]) - integer_counts]
     except (InvalidContractError, SqlError):
-        return True
+        return floats
+    return names or floats
 
 
-def _count_inexact_operations(request: PlanRequest) -> Counter[tuple[str, int]]:
-    return Counter(
-        (query.name, operand["query_location"])
-        for query in analyze_request(request)
-        for node in query.bound.plan_nodes
-        for operand in (node.get("children", ()) if "expression_class" in node else ())
-        if _is_inexact(node, get_node_type(operand))
+def _count_inexact_operations(
+    request: PlanRequest, float_names: Sequence[str]
+) -> Counter[tuple[str, int, int]]:
+    """Bind `request` with an integer in place of each float outside `float_names`."""
+    # Both type names have six letters, so each expression keeps its position in the bound text.
+    types = tuple(
+        (name, item if name in float_names else item.replace("DOUBLE", "BIGINT"))
+        for name, item in request.parameter_types
     )
+    counts = Counter[tuple[str, int, int]]()
+    for query in analyze_request(replace(request, parameter_types=types)):
+        arguments = (list(iter_nodes(bound)) for _, _, bound in _bind_folded_arguments(query))
+        labels = _list_constant_outputs(query.bound.plan) if query.name == RESULT_QUERY else []
+        for index, nodes in enumerate((query.bound.plan_nodes, *arguments)):
+            exact_ids = set(map(id, (*iter_nodes(labels), *_iter_compared_casts(nodes))))
+            counts.update(
+                (query.name, index, operand["query_location"])
+                for node in nodes
+                if "expression_class" in node and id(node) not in exact_ids
+                for operand in node.get("children", ())
+                if _is_inexact(node, operand)
+            )
+    return counts
 
 
-def _is_inexact(node: Json, operand_type: str) -> bool:
+def _list_constant_outputs(plan: Json) -> list[Json]:
+    """Return the output expressions of `plan` that read no column, such as `'over ' || $p`."""
+    while plan["type"] in _PASS_THROUGH_OPERATORS:
+        plan = plan["children"][-1]
+    outputs = plan["expressions"] if plan["type"] == "LOGICAL_PROJECTION" else ()
+    return [item for item in outputs if not _reads_column(item)]
+
+
+def _reads_column(root: Json | list[Json]) -> bool:
+    return any("_REF" in node.get("expression_class", "") for node in iter_nodes(root))
+
+
+def _iter_compared_casts(nodes: Iterable[Json]) -> Iterator[Json]:
+    """Yield each cast that is compared with a parameter. Below 2^53, the comparison is exact."""
+    for node in nodes:
+        if "qname" in node and node["qname"]["path"][-1] in _COMPARISON_FUNCTIONS:
+            for operand, other in (node["children"], node["children"][::-1]):
+                value = other["children"][0] if other["type"] == "OPERATOR_COALESCE" else other
+                if is_cast(operand) and _is_parameter(value):
+                    yield operand
+
+
+def _is_parameter(node: Json) -> bool:
+    if is_cast(node):
+        return get_node_type(node) == "DOUBLE" and _is_parameter(node["children"][0])
+    return bool(node["expression_class"] == "BOUND_PARAMETER")
+
+
+def _is_inexact(node: Json, operand: Json) -> bool:
     """Return whether `node` rounds a wide integer, or may distinguish 1.0 from 1 as `hash` does."""
     result_type = get_node_type(node)
     if _FLOAT_TYPE_PATTERN.search(result_type):
-        return is_cast(node) and bool(_WIDE_INTEGER_PATTERN.search(operand_type))
+        return is_cast(node) and _is_wide_number(operand)
     is_numeric_cast = is_cast(node) and not _TEXT_TYPE_PATTERN.search(result_type)
     is_harmless = result_type == "BOOLEAN" or is_numeric_cast
-    return bool(_FLOAT_TYPE_PATTERN.search(operand_type)) and not is_harmless
+    return bool(_FLOAT_TYPE_PATTERN.search(get_node_type(operand))) and not is_harmless
+
+
+def _is_wide_number(node: Json) -> bool:
+    """Return whether `node` may exceed 2^53. A decimal column or sum counts as an amount below."""
+    sql_type = get_node_type(node)
+    if _WIDE_INTEGER_PATTERN.search(sql_type):
+        return True
+    match = _DECIMAL_TYPE_PATTERN.fullmatch(sql_type)
+    if not match or int(match[1]) - int(match[2]) <= _FLOAT_DIGIT_COUNT:
+        return False
+    if is_cast(node):
+        return _is_wide_number(node["children"][0])
+    return bool(node["expression_class"] == "BOUND_CONSTANT")
+
+
+def _bind_folded_arguments(query: AnalyzedQuery) -> Iterator[tuple[str, Json, Json]]:
+    """Bind alone each argument of a table function or of `len` that has a folded parameter.
+
+    Yields the function's name, the parsed argument and the bound argument.
+    """
+    folded_ids = set(map(id, query.bound.folded_parameters))
+    if not folded_ids:
+        return
+    uses, table_functions = query.statement.parameters, _list_table_functions(query)
+    replacements = uses.create_replacements(uses.format_uses((), is_for_binding=True))
+    for call in iter_nodes(query.statement.root):
+        name = call.get("function_name", "").lower()
+        if name not in _COUNTING_FUNCTIONS and call not in table_functions:
+            continue
+        for argument in (item["expression"] for item in call["arguments"]):
+            if not folded_ids.isdisjoint(map(id, iter_nodes(argument))):
+                with suppress(SqlError, UnsupportedError):
+                    sql = format_expression(replace_nodes(argument, replacements))
+                    plan = bind_query(f"SELECT {sql}")
+                    if plan["children"][0]["type"] == "LOGICAL_DUMMY_SCAN":
+                        yield name, argument, plan["expressions"][0]
+
+
+def _list_table_functions(query: AnalyzedQuery) -> list[Json]:
+    nodes = iter_nodes(query.statement.root)
+    return [node["function"] for node in nodes if node.get("type") == "TABLE_FUNCTION"]
 
 
 def _unite_names(items: Iterable[_Names]) -> _Names:
@@ -137,12 +240,7 @@ class _ConversionTracer:
         self._text_names = text_names
         self._conversions = conversions
         self._names_by_marker = {uses.get_marker(n): n["identifier"].lower() for n in uses.nodes}
-        self._table_functions = [
-            node["function"]
-            for node in iter_nodes(query.statement.root)
-            if node.get("type") == "TABLE_FUNCTION"
-        ]
-        self._table_arguments = _unite_names(map(_list_parsed_parameters, self._table_functions))
+        self._table_arguments = _list_parsed_parameters(_list_table_functions(query))
         self._outputs: dict[relations.Relation, list[_Names]] = {}  # The parameters in each column
         self._recursions: dict[int, list[_Names]] = {}  # By CTE index
 
@@ -192,26 +290,14 @@ class _ConversionTracer:
 
     def _trace_folded_parameters(self) -> None:
         """Bind folded arguments of table functions and `len` alone. Other such uses are unknown."""
-        statement, uses = self._query.statement, self._query.statement.parameters
         folded = {id(node): node for node in self._query.bound.folded_parameters}
-        if not folded:
-            return
-        replacements = uses.create_replacements(uses.format_uses((), is_for_binding=True))
-        for call in iter_nodes(statement.root):
-            name = call.get("function_name", "").lower()
-            if name not in _COUNTING_FUNCTIONS and call not in self._table_functions:
-                continue
-            for argument in (item["expression"] for item in call["arguments"]):
-                if node_ids := folded.keys() & set(map(id, iter_nodes(argument))):
-                    with suppress(SqlError, UnsupportedError):
-                        sql = format_expression(replace_nodes(argument, replacements))
-                        plan = bind_query(f"SELECT {sql}")
-                        if plan["children"][0]["type"] != "LOGICAL_DUMMY_SCAN":
-                            continue
-                        self._trace_expression(convert_expression(plan["expressions"][0], ()), ())
-                        if name in ("range", "generate_series"):
-                            self._add_conversion(_list_parsed_parameters(argument), "BIGINT")
-                        folded = {key: folded[key] for key in folded.keys() - node_ids}
+        for name, argument, bound in _bind_folded_arguments(self._query):
+            if node_ids := folded.keys() & set(map(id, iter_nodes(argument))):
+                with suppress(UnsupportedError):
+                    self._trace_expression(convert_expression(bound, ()), ())
+                    if name in ("range", "generate_series"):
+                        self._add_conversion(_list_parsed_parameters(argument), "BIGINT")
+                    folded = {key: folded[key] for key in folded.keys() - node_ids}
         names = _list_parsed_parameters(list(folded.values()))
         self._add_conversion(names, _UNKNOWN_NUMBER_TYPES)
         self._add_conversion(names & self._text_names, "UUID BOOLEAN BLOB")
@@ -234,7 +320,7 @@ class _ConversionTracer:
             elif "expression_class" in node and "qname" in node:
                 texts = [n for n in node["children"] if _TEXT_TYPE_PATTERN.search(get_node_type(n))]
                 names = self._find_bound_parameters(texts)
-                if any("_REF" in n.get("expression_class", "") for n in iter_nodes(texts)):
+                if _reads_column(texts):
                     names |= column_names
                 self._add_call(node["qname"]["path"][-1], names, get_node_type(node))
         # A text parameter reaches the cast of a number only through another conversion.
