@@ -93,6 +93,12 @@ def test_type_that_changes_the_result_is_refused(sql, limits, default, value):
         ("FROM t WHERE card = $p", CARD, float(CARD)),
         ("FROM t WHERE card IN $p", [CARD], [float(CARD)]),
         ("SELECT cast_to_type(time, $p) FROM t", DAY, MIDNIGHT),
+        pytest.param(
+            f"FROM t WHERE card = $p + {CARD}",
+            0,
+            0.5,
+            marks=pytest.mark.xfail(strict=True, reason="The tokens do not show the types"),
+        ),
     ],
 )
 def test_unlimited_value_keeps_a_kind_that_decides_the_precision(sql, default, value):

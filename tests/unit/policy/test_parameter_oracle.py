@@ -236,6 +236,7 @@ def test_no_function_distinguishes_a_float_from_an_integer_unseen(connection):
         ),
         ("WITH c AS (FROM t WHERE card > $p) SELECT 'over ' || $p, id FROM c", 2.5, "approve"),
         ("SELECT sum(amount) * (1 + $p) FROM t", 0.5, "approve"),
+        ("SELECT booked_at + ($p + 1) * INTERVAL 1 DAY FROM t", 0.5, "approve"),
         ("SELECT account = '' || $p FROM t", 2.0, "review"),
         ("FROM t WHERE card = $p + 4000000000000000000", 0.5, "review"),
         pytest.param(

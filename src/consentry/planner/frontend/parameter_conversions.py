@@ -150,12 +150,12 @@ def _reads_column(root: Json | list[Json]) -> bool:
 
 
 def _iter_compared_casts(nodes: Iterable[Json]) -> Iterator[Json]:
-    """Yield each cast that is compared with a parameter. Below 2^53, the comparison is exact."""
+    """Yield each cast to DOUBLE that is compared with a parameter, which is exact below 2^53."""
     for node in nodes:
         if "qname" in node and node["qname"]["path"][-1] in _COMPARISON_FUNCTIONS:
             for operand, other in (node["children"], node["children"][::-1]):
                 value = other["children"][0] if other["type"] == "OPERATOR_COALESCE" else other
-                if is_cast(operand) and _is_parameter(value):
+                if is_cast(operand) and get_node_type(operand) == "DOUBLE" and _is_parameter(value):
                     yield operand
 
 
@@ -171,7 +171,7 @@ def _is_inexact(node: Json, operand: Json) -> bool:
     if _FLOAT_TYPE_PATTERN.search(result_type):
         return is_cast(node) and _is_wide_number(operand)
     is_numeric_cast = is_cast(node) and not _TEXT_TYPE_PATTERN.search(result_type)
-    is_harmless = result_type == "BOOLEAN" or is_numeric_cast
+    is_harmless = result_type in ("BOOLEAN", "INTERVAL") or is_numeric_cast
     return bool(_FLOAT_TYPE_PATTERN.search(get_node_type(operand))) and not is_harmless
 
 
