@@ -13,6 +13,6 @@
   Such a rule may concern other SQL, so it is exempt if it is false without reading any parameter, as under another `template_hash`.
 - **Rounded integers:** A small float also rounded a large integer beside it, as in `card = $p + 4000000000000000000`. The planner now binds the SQL again with integers in place of the floats.
   If only the floats make it cast a wide integer to a float, or turn a float into text or a hash, a `when` that tests such a float as an integer is ambiguous.
-  That costs a second bind, only for SQL with such an operation: 8.7 ms of CPU time for one `SELECT`, against 0.3 ms (means of 20). `cents * $p` with 2.0 now goes to review under `p >= 0`.
+  That costs a second bind, only for SQL with such an operation: 8.7 ms of CPU time for one `SELECT`, against 0.3 ms (means of 20). It first [reviewed harmless floats](harmless_float_goes_to_review.md).
   `test_no_function_distinguishes_a_float_from_an_integer_unseen` executes DuckDB's functions with 1 and 1.0.
-- **Open:** [A fraction that is a factor, and a run without limits](../limits/fractional-factors.md).
+- **Open:** [A factor, a wide decimal column, and a run without limits](../limits/fractional-factors.md).
