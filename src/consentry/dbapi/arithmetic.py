@@ -21,6 +21,7 @@ from sqlalchemy.sql.expression import (
 # Leaves the 15 integer digits of DuckDB's own NUMERIC, and holds every digit of a DOUBLE from 1e-7.
 _WIDE_SCALE = 23
 _WIDE_DECIMAL_PATTERN = "DECIMAL.(1[6-9]|[23][0-9]),.*"
+_EXACT_TYPE_PATTERN = "[A-Z]*INT|U?INTEGER|DECIMAL.*"
 _DIVIDEND_ERROR = "'the dividend is a decimal, so declare it as Numeric'"
 _DOUBLE_DIGIT_COUNT = 15
 _CAST_ERROR = "error('the cast to Numeric needs a precision and a scale, as in Numeric(38, 10)')"
@@ -170,16 +171,24 @@ def format_numeric_cast(sql: str, operand: Any, *, is_rounded: bool, factor_coun
         return f"CAST({sql} AS DECIMAL(18, 0))"
     # A Python value has the type of the cast, whatever its own is.
     is_typed = not isinstance(operand, BindParameter) and not operand_type._isnull
-    if is_typed and not isinstance(operand_type, types.String) and not _may_be_float(operand):
-        # The sum widens an integer to a decimal, and keeps a decimal.
-        number = f"{sql} + CAST(0 AS DECIMAL(1, 0))"
-        return f"(CASE WHEN {_format_float_test(sql)} THEN {_CAST_ERROR} ELSE {number} END)"
+    wide_type = f"DECIMAL(38, {_WIDE_SCALE // factor_count})"
     # The direct cast of a DOUBLE scales in floating point: 1.005 becomes 1.00499...
-    number = f"CAST(CAST({sql} AS VARCHAR) AS DECIMAL(38, {_WIDE_SCALE // factor_count}))"
-    if is_rounded:
+    number = f"CAST(CAST({sql} AS VARCHAR) AS {wide_type})"
+    if not is_rounded:
+        is_changed = f"{_format_digits(sql)} <> {_format_digits(number)}"
+        number = f"(CASE WHEN {is_changed} THEN {_CAST_ERROR} ELSE {number} END)"
+    if not is_typed or isinstance(operand_type, types.String) or _may_be_float(operand):
         return number
-    is_changed = f"{_format_digits(sql)} <> {_format_digits(number)}"
-    return f"(CASE WHEN {is_changed} THEN {_CAST_ERROR} ELSE {number} END)"
+    # `operand_type` may be wrong, so the binder chooses the result's type by the actual one.
+    # The sum widens an integer to a decimal, and keeps a decimal.
+    is_exact = f"regexp_full_match(typeof({sql}), '{_EXACT_TYPE_PATTERN}')"
+    fields = f"{{'exact': {sql}, 'wide': CAST(NULL AS {wide_type})}}"
+    field = f"struct_extract({fields}, CASE WHEN {is_exact} THEN 'exact' ELSE 'wide' END)"
+    prototype = f"{field} + CAST(0 AS DECIMAL(1, 0))"
+    return (
+        f"(CASE WHEN {is_exact} THEN cast_to_type({sql}, {prototype}) "
+        f"ELSE cast_to_type({number}, {prototype}) END)"
+    )
 
 
 def _may_be_float(expression: Any) -> bool:

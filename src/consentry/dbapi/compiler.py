@@ -206,7 +206,10 @@ class Compiler(base.PGCompiler):
         processed = values.convert_items(
             list(map(processor, items)) if processor else items, operand_type
         )
-        converted = floats.adapt_items(processed, self._catalog_types.get(parameter.key, [None])[0])
+        catalog_type = self._catalog_types.get(parameter.key, [None])[0]
+        converted = floats.adapt_items(processed, catalog_type)
+        if isinstance(operand_type, types.String) and catalog_type != "VARCHAR":
+            operand_type = types.NullType()  # A model may declare a BIGINT or a DATE as String.
         is_short = len(items) <= _ITEM_PARAMETER_COUNT_MAX
         # Only a literal or a parameter of its own takes the type of an operand that SQLAlchemy does
         # not know. In `text()`, a long list stays a parameter, which a tokenized column needs.
@@ -297,6 +300,8 @@ class Compiler(base.PGCompiler):
         if not arithmetic.is_unscaled_cast(cast):
             return super().visit_cast(cast, **options)  # type: ignore[no-untyped-call]
         sql = f"({self.process(cast.clause, **options)})"
+        if _DECIMAL_PATTERN.fullmatch(floats.get_catalog_type(cast.clause) or ""):
+            return sql  # Unlike a conversion, it is a safe form.
         is_rounded = options.get("rounded_operand") is cast
         factor_count = max(sum(map(arithmetic.is_unscaled_cast, factors)), 1)
         return arithmetic.format_numeric_cast(

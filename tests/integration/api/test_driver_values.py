@@ -450,6 +450,47 @@ def test_cast_of_a_double_or_text_to_numeric_is_a_decimal(connection, columns):
     assert connection.execute(statement).one() == (Decimal("2.9"), 1)
 
 
+def test_cast_to_numeric_follows_the_actual_type(connection, columns):
+    price = sqlalchemy.column("price")
+    for operand, expected in [
+        (sqlalchemy.extract("epoch", columns.booked_at), "1767349800"),
+        (func.cume_dist().over(order_by=columns.id), "1"),
+        (func.pow(columns.score, 2), "64"),
+        (func.coalesce(price, 0), "0.285"),
+        (sqlalchemy.column("weight") * 1, "2.3"),
+        (sqlalchemy.column("price", Numeric), "0.285"),
+        (sqlalchemy.type_coerce(func.concat("0.", columns.score), Numeric), "0.8"),
+        (sqlalchemy.column("card", Numeric), str(CARD + 1)),
+        (columns.score + 1, "9"),
+    ]:
+        number = cast(operand, Numeric)
+        statement = select(number, func.round(number, 2)).where(columns.id == 1)
+        rounded = Decimal(expected).quantize(Decimal("0.01"), "ROUND_HALF_UP")
+        assert connection.execute(statement).one() == (Decimal(expected), rounded)
+
+
+@pytest.mark.parametrize("repeat_count", [1, 300])
+def test_text_list_matches_another_type_that_is_declared_as_string(
+    connection, columns, repeat_count
+):
+    for operand, item in [
+        (sqlalchemy.column("card", sqlalchemy.String), str(CARD + 1)),
+        (sqlalchemy.column("day", sqlalchemy.String), "2026-01-02"),
+        (sqlalchemy.column("payment_id", sqlalchemy.String), UUIDS[1]),
+        (sqlalchemy.column("iban", sqlalchemy.String), ROWS[1]["iban"]),
+        (sqlalchemy.case((columns.flag, "2026-01-01"), else_=columns.day), "2026-01-02"),
+    ]:
+        assert select_ids(connection, columns, operand.in_([item] * repeat_count)) == [1]
+        assert select_ids(connection, columns, operand.not_in([item] * repeat_count)) == [0, 2]
+
+
+def test_cast_of_a_decimal_to_numeric_is_a_safe_form(url, columns):
+    engine = sqlalchemy.create_engine(url, connect_args={"conditions": {"min_group_size": 2}})
+    rate = cast(columns.rate, Numeric)
+    with engine.connect() as connection:
+        assert connection.scalar(select(func.sum(rate)).where(rate > 0)) == Decimal("0.30042")
+
+
 def test_cast_to_numeric_that_would_round_is_refused(connection, columns):
     for operand in (columns.ratio, "0." + "1" * 30, sqlalchemy.column("price", Numeric(9, 3))):
         statement = select(cast(operand, Numeric), columns.id)
@@ -643,4 +684,4 @@ def test_polars_refuses_a_struct_with_an_interval_through_sqlalchemy(connection)
 def test_cast_to_numeric_needs_no_floor_division_operator(connection, columns, monkeypatch):
     """SQLAlchemy 1.4 has none."""
     monkeypatch.delattr(sqlalchemy.sql.operators, "floordiv", raising=False)
-    assert "DECIMAL" in str(cast(columns.rate, Numeric).compile(connection))
+    assert "DECIMAL" in str(cast(columns.score, Numeric).compile(connection))

@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from consentry import InvalidRequestError
+from consentry.client.loading import partitions
 from consentry.client.loading.time_zones import convert_complete_through
 from tests.unit.loading.conversion import convert
 from tests.unit.loading.test_file_sets import write_files
@@ -37,6 +38,17 @@ OSLO_MIDNIGHT = pa.array([datetime(2026, 1, 12, 23)], pa.timestamp("us", "Europe
         ("2026-01-13T10:00:00", "2026-01-13 10%3A00%3A00", "2026-01-13 11%3A00%3A00"),
         ("true", "True", "False"),
         ("1,5", "1.5", "1.6"),
+        ([datetime(2026, 1, 13, 10, 5)], "2026-01-13-10", "2026-01-13-11"),
+        (OSLO_MIDNIGHT, "2026-01-13-00", "2026-01-14-00"),
+        ([date(2026, 1, 13)], "2026", "2025"),
+        ([date(2026, 1, 13)], "2026-W03", "2026-W04"),
+        ([date(2025, 12, 29)], "2026-W01", "2025-W01"),
+        ("2026-01-13 10:00 PM", "2026011322", "2026011310"),
+        (["DE"], "de", "dk"),
+        (["01"], "1", "10"),
+        (["New York"], "New+York", "York"),
+        (pa.array([None], pa.string()), "NULL", "EU"),
+        (pa.array([None], pa.int64()), "None", "0"),
     ],
 )
 def test_partition_is_compared_by_value(tmp_path, column, agreeing_value, other_value):
@@ -47,6 +59,45 @@ def test_partition_is_compared_by_value(tmp_path, column, agreeing_value, other_
     assert convert(tmp_path / "agreeing") == convert(next(tmp_path.rglob(name)))
     with pytest.raises(InvalidRequestError, match="where its directory's name states"):
         convert(write_files(tmp_path / "other", {f"day={other_value}/{name}": content}))
+
+
+@pytest.mark.parametrize("value", ["20260113", "13", "13.01.2026"])
+def test_partition_is_compared_with_one_time_per_minute(tmp_path, monkeypatch, value):
+    compared_texts = []
+    format_test = partitions._format_equivalence_test
+    compare_column = partitions._compare_column
+
+    def record_text(text: str) -> bool:
+        compared_texts.append(text)
+        return True
+
+    def compare_and_record(connection, *arguments):
+        connection.create_function("record_text", record_text, side_effects=True)
+        return compare_column(connection, *arguments)
+
+    monkeypatch.setattr(partitions, "_compare_column", compare_and_record)
+    monkeypatch.setattr(
+        partitions,
+        "_format_equivalence_test",
+        lambda *a, **k: f"CASE WHEN record_text(text) THEN {format_test(*a, **k)} END",
+    )
+    times = [datetime(2026, 1, 12, 23, 59, second) for second in range(60)]
+    content = {"day": pa.array(times, pa.timestamp("us", "UTC"))}
+    assert len(convert(write_files(tmp_path, {f"day={value}/a.parquet": content}))["day"][1]) == 60
+    assert len(compared_texts) == 1
+
+
+@pytest.mark.parametrize("link_name", ["0-latest", "latest"])
+@pytest.mark.parametrize("pattern", ["*/*.csv", "**/*.csv"])
+def test_glob_ignores_a_link_to_a_matched_partition(tmp_path, pattern, link_name):
+    write_files(tmp_path, {"day=12/a.csv": "n\n1\n", "day=13/a.csv": "n\n2\n"})
+    expected = convert(f"{tmp_path}/{pattern}")
+    (tmp_path / link_name).symlink_to("day=13")
+    (tmp_path / f"day=12/{link_name}.csv").symlink_to("a.csv")
+    assert convert(f"{tmp_path}/{pattern}") == expected
+    (tmp_path / "day=12/b.csv").symlink_to("../day=13/a.csv")
+    with pytest.raises(InvalidRequestError, match="the same file"):
+        convert(f"{tmp_path}/{pattern}")
 
 
 @pytest.mark.parametrize("pattern", ["*/*.csv", "**/*.csv"])

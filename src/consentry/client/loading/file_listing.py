@@ -63,19 +63,42 @@ def list_files(file_system: AbstractFileSystem, root: str, location: str) -> dic
         )
     _check_finished_files(versions)
     _check_committed_files(file_system, versions)
-    first_names: dict[str, str] = {}
-    for name, version in list(versions.items()):
+    for name, version in versions.items():
         if not version:
             raise InvalidRequestError(f"{name} is a broken link or no regular file")
-        real_name = name if isinstance(file_system, ArrowFSWrapper) else os.path.realpath(name)
-        if (first := first_names.setdefault(real_name, name)) == name:
+    if not isinstance(file_system, ArrowFSWrapper):
+        for name in _list_aliases(file_system, root, versions):
+            del versions[name]
+    return versions
+
+
+def _list_aliases(file_system: AbstractFileSystem, root: str, names: Collection[str]) -> list[str]:
+    """Return the further names of files that a glob matches more than once, as through `latest`."""
+    directory = "/".join(root.split("/")[: get_depth(file_system, root)]) or "/"
+    real_directory = os.path.realpath(directory)
+    real_names = {name: os.path.realpath(name) for name in names}
+    direct_names = {
+        name
+        for name in names
+        if os.path.relpath(name, directory) == os.path.relpath(real_names[name], real_directory)
+    }
+    first_names: dict[str, str] = {}
+    aliases = []
+    for name in sorted(names, key=lambda name: name not in direct_names):
+        if (first := first_names.setdefault(real_names[name], name)) == name:
             continue
-        if file_system.exists(root) or not _is_directory_alias(first, name):
+        adds_partition = not set(_list_partitions(name)) <= set(_list_partitions(first))
+        is_alias = not adds_partition if first in direct_names else _is_directory_alias(first, name)
+        if file_system.exists(root) or not is_alias:
             raise InvalidRequestError(
                 f"{first} and {name} are the same file. Select one with a glob"
             )
-        del versions[name]
-    return versions
+        aliases.append(name)
+    return aliases
+
+
+def _list_partitions(name: str) -> tuple[str, ...]:
+    return tuple(part for part in Path(name).parent.parts if "=" in part)
 
 
 def _check_finished_files(names: Collection[str]) -> None:
@@ -126,7 +149,7 @@ def _read_commit(file_system: AbstractFileSystem, name: str) -> dict[str, set[st
 def _is_directory_alias(first: str, second: str) -> bool:
     """Return whether two names of a file differ only by a link such as `latest -> 2026`."""
     paths = Path(first), Path(second)
-    partitions = {tuple(part for part in path.parts if "=" in part) for path in paths}
+    partitions = {_list_partitions(first), _list_partitions(second)}
     return len({path.parent.resolve() / path.name for path in paths}) == len(partitions) == 1
 
 

@@ -183,19 +183,21 @@ class NestedColumn:
 
     def _check_unquoted_numbers(self) -> None:
         """Refuse an item without quotes that only a column's forms would read as one number."""
-        for leaf in self._leaves:
-            if not self._is_text or leaf.type.id not in NUMBER_TYPE_IDS:
-                continue
+        leaves = [leaf for leaf in self._leaves if leaf.type.id in NUMBER_TYPE_IDS]
+        if not self._is_text or not leaves:
+            return
+        is_candidate = f"regexp_matches({self._value}, '{_SEQUENCE_PATTERN}')"
+        query = f"SELECT 1 FROM {self._source.view} WHERE {is_candidate} LIMIT 1"
+        if not self._connection.execute(query).fetchall():  # Each leaf's query parses all fields.
+            return
+        for leaf in leaves:
             values = (_list_values(items, leaf.path) for items in (self._items, self._mark_items()))
             is_sequence = (
                 f"regexp_matches(pair[1], '{_SEQUENCE_PATTERN}') "
                 f"AND suffix(pair[2], {QUOTE_MARKER}) IS NOT TRUE"
             )
             flags = f"list_transform(list_zip({', '.join(values)}), lambda pair: {is_sequence})"
-            condition = (
-                f"CASE WHEN regexp_matches({self._value}, '{_SEQUENCE_PATTERN}') "
-                f"THEN list_contains({flags}, true) END"
-            )
+            condition = f"CASE WHEN {is_candidate} THEN list_contains({flags}, true) END"
             query = f"SELECT 1 FROM {self._source.view} WHERE {condition} LIMIT 1"
             if self._connection.execute(query).fetchall():
                 problem = (

@@ -29,7 +29,16 @@ _NUMBER_PATTERN = re.compile(r"-?(0|[1-9]\d*)(\.\d+)?", re.ASCII)
 _DATE_PATTERN = re.compile(r"\d{4}-\d\d-\d\d")
 _PLAIN_TYPES = (pyarrow.large_string(), pyarrow.date32())
 # The formats of a directory's date, with the period that each denotes
-_PERIOD_FORMATS = {"%Y%m": "MONTH", "%Y-%m": "MONTH", "%Y%m%d%H": "HOUR"}
+_PERIOD_FORMATS = {
+    "%Y": "YEAR",
+    "%Y%m": "MONTH",
+    "%Y-%m": "MONTH",
+    "%G-W%V": "WEEK",
+    "%Y%m%d%H": "HOUR",
+    "%Y-%m-%d-%H": "HOUR",
+}
+_PERIOD_PATTERN = re.compile(r"\d{4}(\d\d){0,3}|\d{4}(-\d\d){1,3}", re.ASCII)
+_NULL_NAMES = ("null", "none", "nan")  # In lower case, as programs name the directory of NULL
 _MONTH_FIRST = frozenset({Form.MONTH_FIRST})
 _OFFSET_PATTERN = r":\d\d(\.\d+)? ?(Z|[-+]\d+(:\d\d)?)$"
 _CONVERTED_FORMS = NUMBER_FORMS | {Form.PLUS_INTEGER, Form.POINT_GROUPS}
@@ -111,12 +120,19 @@ def _compare_column(
     if value in (None, "", *options.null_values):  # Hive and Spark write '' as the NULL partition.
         null_values = ", ".join(map(quote_literal, ["", *options.null_values]))
         tests.append(f"coalesce({text}, '') IN ({null_values})")
+    elif str(value).lower() in _NULL_NAMES:
+        tests.append(f"coalesce({text}, '') = ''")
     if piece.text_kinds.get(name) in ("cell", "number"):  # As in `month=01`
         tests.append(f"TRY_CAST(v AS DECIMAL(38,18)) = TRY_CAST({literal} AS DECIMAL(38,18))")
     elif column.type not in (pyarrow.null(), pyarrow.string(), pyarrow.large_string()):
         tests.append(f"v = TRY(cast_to_type({literal}, v))")
     if _DATE_PATTERN.fullmatch(value or ""):  # The day of a time
         tests.append(f"left({text}, 11) IN ({literal} || ' ', {literal} || 'T')")
+    elif _PERIOD_PATTERN.fullmatch(value or ""):  # As in `day=20260113`
+        digits = re.findall(r"^\d{4}|\d\d", str(value))
+        prefix = "".join(map("".join, zip(("", "-", "-", " "), digits, strict=False)))
+        is_iso = rf"regexp_matches({text}, '^\d{{4}}-\d\d-\d\d($|[ T]\d\d:[^M]*$)', 'i')"
+        tests.append(f"starts_with(replace({text}, 'T', ' '), '{prefix}') AND {is_iso}")
     connection.register("partition_column", pyarrow.table({"v": column}))
     sql = f"SELECT v::VARCHAR FROM partition_column WHERE ({' OR '.join(tests)}) IS NOT TRUE"
     rows = connection.execute(f"{sql} LIMIT 1").fetchall()
@@ -124,8 +140,11 @@ def _compare_column(
         is_zoned = pyarrow.types.is_timestamp(column.type) and column.type.tz is not None
         is_cell = piece.text_kinds.get(name) == "cell"
         test = _format_equivalence_test(name, value, options, is_zoned=is_zoned, is_cell=is_cell)
+        # A period starts at a full minute in every zone, so one time represents its minute.
+        key = "text" if ":" in value else r"regexp_replace(text, '(:\d\d):[0-5]\d(\.\d+)?', '\1')"
+        cells = f"SELECT min(text) FROM ({sql}) AS cells(text) GROUP BY {key}"
         rows = connection.execute(
-            f"SELECT text FROM (SELECT DISTINCT * FROM ({sql})) AS cells(text), "
+            f"SELECT text FROM ({cells}) AS cells(text), "
             f"(SELECT {literal}) AS directory(stated) WHERE ({test}) IS NOT TRUE LIMIT 1"
         ).fetchall()
     connection.unregister("partition_column")
@@ -149,7 +168,9 @@ def _format_equivalence_test(
     text = "trim(text, ' ')"
     if value.lower() in ("true", "false"):
         return f"TRY_CAST({text} AS BOOLEAN) = stated::BOOLEAN"
-    tests = []
+    tests = ["lower(text) IN (lower(stated), lower(replace(stated, '+', ' ')))"]
+    if value.isdecimal():  # As in `month=1` over the text '01'
+        tests.append("text <> '' AND ltrim(text, '0') = ltrim(stated, '0')")
     for separator in ".," if is_cell and _NUMBER_PATTERN.fullmatch(value) else "":
         number = f"TRY_CAST({normalize_number(text, separator)} AS DECIMAL(38,18))"
         if options.decimal_separator in (None, separator):
