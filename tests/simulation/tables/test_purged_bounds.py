@@ -84,8 +84,12 @@ def test_bounds_leave_the_archive_of_the_previous_release(simulate, monkeypatch,
         for machine in machines[:2]:
             machine.process.run(machine.ledger.archiver.start)
         await asyncio.sleep(60)
+        assert machines[1].ledger.archive.is_redacted == (fault != "node_is_down")
         await machines[2].restart()
         machines[2].process.run(machines[2].ledger.archiver.start)
+        await asyncio.sleep(20)  # A backup follows the upgrade's last restart.
+        assert not any(map(count_archived_bounds, machines))
+        assert all(machine.ledger.archive.is_redacted for machine in machines)
         await asyncio.sleep(2 * archiver.CHECK_INTERVAL_SECONDS)
         assert not any(map(count_archived_bounds, machines))
         machines[2].crash()

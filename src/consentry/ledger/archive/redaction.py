@@ -5,7 +5,10 @@ stays valid, since the files keep their keys and their order.
 """
 
 import asyncio
+import logging
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from typing import TypeVar
 
 from msgspec.structs import replace
 
@@ -27,6 +30,10 @@ from consentry.model.errors import UnavailableError
 
 _MANIFEST_COUNT_MAX = 1 << 30
 _PAUSE_SECONDS = 0.01  # After each file
+_RETRY_SECONDS = 5.0
+
+_ResultT = TypeVar("_ResultT")
+_logger = logging.getLogger(__name__)
 
 
 def list_manifest_records(store: Store) -> list[Record]:
@@ -57,7 +64,7 @@ class ArchiveRedaction:
                     digests[file.digest] = await self._redact_file(file.digest)
             files = tuple(replace(file, digest=digests[file.digest]) for file in manifest.files)
             value = encode(replace(manifest, files=files, is_redacted=True))
-            await self._append([create_replacement(record, value)])
+            await _retry_write(partial(self._append, [create_replacement(record, value)]))
 
     async def delete_replaced_files(self) -> None:
         """Delete each local file that has bounds and that no local manifest names."""
@@ -85,7 +92,22 @@ class ArchiveRedaction:
     async def _redact_file(self, digest: str) -> str:
         await asyncio.sleep(_PAUSE_SECONDS)
         data = _redact_data(self._store.archive.read_verified_file(digest))
-        return digest if data is None else await self._replication.distribute_file(data)
+        if data is None:
+            return digest
+        return await _retry_write(partial(self._replication.distribute_file, data))
+
+
+async def _retry_write(write: Callable[[], Awaitable[_ResultT]]) -> _ResultT:
+    """A rolling upgrade stops each node in turn, and a new backup has the bounds until the end."""
+    is_logged = False
+    while True:
+        try:
+            return await write()
+        except UnavailableError as error:
+            if not is_logged:
+                _logger.warning("the redaction of the archive waits: %s", error)
+            is_logged = True
+        await asyncio.sleep(_RETRY_SECONDS)
 
 
 def _redact_data(data: bytes) -> bytes | None:

@@ -68,6 +68,11 @@ class ArchiveReplication:
         self._transport.register(StoreArchiveFile, self._handle_store)
         self._transport.register(FetchArchiveFile, self._handle_fetch)
 
+    @property
+    def is_redacted(self) -> bool:
+        """Whether no manifest names a file in which release 0.6.0 may have stored column bounds."""
+        return all(manifest.is_redacted for manifest in self._reader.manifests.values())
+
     async def distribute_file(self, data: bytes) -> str:
         """Return the digest of `data` once every node has synced it."""
         request = StoreArchiveFile(compute_file_digest(data), data)
