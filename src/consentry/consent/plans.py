@@ -10,6 +10,7 @@ from consentry.consent.refusals import create_unsafe_form_error
 from consentry.consent.resources.data import EngineResources
 from consentry.contracts.draft_checks import DraftChecks
 from consentry.contracts.shapes import Shape, ShapePlan
+from consentry.contracts.standing import PARENT_REFUSAL_SUFFIX
 from consentry.ir.plan import ColumnUsage, ContainedPlan, FormRequest, Plan, PlanRequest
 from consentry.ir.plan_digest import compute_plan_digest
 from consentry.model.encoding import compute_digest, decode, encode
@@ -64,7 +65,10 @@ class Plans:
             if violation := await self._resources.engine.find_aggregation_violation(request):
                 raise create_unsafe_form_error(contract.conditions, violation)
             if cause := find_unmeasured_size(contract, None, contract.conditions.min_group_size):
-                raise InvalidContractError(f"conditions: {cause}")
+                # Each window has the parent's group check, so the suffix ends the schedule.
+                is_window = contract.parent is not None and contract.parent.is_scheduled
+                suffix = f".{PARENT_REFUSAL_SUFFIX}" if is_window else ""
+                raise InvalidContractError(f"conditions: {cause}{suffix}")
 
     async def find_widened_table(self, contract: Contract, computation: PlanRequest) -> str | None:
         """Return a table of which this member would release less under `computation`."""

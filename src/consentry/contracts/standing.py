@@ -21,6 +21,8 @@ from consentry.wire.parameter_limits import normalize_limits
 WINDOW_START, WINDOW_END = WINDOW_NAMES = "window_start", "window_end"
 VALID_SECONDS_MAX = 366 * 86400
 RUN_COUNT_MAX = 1_000_000
+# Ends the message of a refusal that every later run of the standing contract would get too.
+PARENT_REFUSAL_SUFFIX = " The standing contract has no further run."
 _REQUESTED_RUN_COUNT = 10_000  # What `run_parameters` adds to the default of `max_runs`
 _WINDOW_SECONDS_MAX = 10 * VALID_SECONDS_MAX
 _EPOCH = datetime.datetime(1970, 1, 1)

@@ -9,14 +9,13 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from consentry.consent.approval.children import PARENT_REFUSAL_SUFFIX
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.messages import Delegation, ReportApprovals
 from consentry.consent.outbox import create_notifications
 from consentry.consent.refusals import check_expiry
 from consentry.consent.resources.data import EngineResources
 from consentry.consent.resources.ledger import LedgerResources
-from consentry.contracts.standing import get_window_end
+from consentry.contracts.standing import PARENT_REFUSAL_SUFFIX, get_window_end
 from consentry.escrow.messages import (
     EXECUTION_TIMEOUT_SECONDS,
     ExecuteRun,

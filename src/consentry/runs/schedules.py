@@ -14,12 +14,11 @@ from dataclasses import dataclass, field
 from msgspec import Struct
 from msgspec.structs import replace
 
-from consentry.consent.approval.children import PARENT_REFUSAL_SUFFIX
 from consentry.consent.approval.validity import DeliveryPreview
 from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.resources.data import EngineResources
 from consentry.consent.rollback.hold import create_void_error
-from consentry.contracts.standing import VALID_SECONDS_MAX, get_windows
+from consentry.contracts.standing import PARENT_REFUSAL_SUFFIX, VALID_SECONDS_MAX, get_windows
 from consentry.ledger.intents import Write
 from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.ledger.requests import UNRECORDED, RequestOutcome
@@ -60,10 +59,10 @@ _STANDBY_SECONDS = 2.0  # For each earlier node in the order of takeover
 _SLEEP_SECONDS_MAX = 30.0  # The clock may be corrected, and an outcome may arrive unnoticed.
 _CHECK_INTERVAL_SECONDS = 60.0  # Per node index. It finds the refusals whose hint was lost.
 _IDLE_SECONDS_MIN = 10.0
+_SEARCHED_WINDOW_COUNT_MAX = 100  # A listing skips unfinished and cancelled windows among these.
 _REQUEST_ID = "schedule"  # All nodes' submissions of a window are copies of one request.
 _LOST_ROLE = "its user no longer has the analyst role"
 _LOST_ROLE_REFUSAL = f"the schedule has ended, because {_LOST_ROLE}"
-_POLICY_REASONS = RefusalReason.POLICY_VIOLATION, RefusalReason.NO_TRUSTED_ESCROW
 
 _logger = logging.getLogger(__name__)
 
@@ -144,27 +143,35 @@ class Schedules:
             if (preview := refusals.get(info.contract_id)) and preview.refusal:
                 suspended = replace(info, state="suspended", message=preview.refusal.message)
                 infos[index] = suspended if preview.is_provisional else await self._describe(record)
-            elif info.state == "active" and (refusal := self._find_policy_refusal(info)):
-                message = f"its latest finished window was refused: {refusal.message}"
-                infos[index] = replace(info, state="suspended", message=message)
-            elif members := silent_members.get(info.contract_id):
-                message = f"{', '.join(members)} did not confirm that its approval still holds"
-                infos[index] = replace(info, message=message)
+            elif info.state == "active":
+                infos[index] = self._add_warnings(info, silent_members.get(info.contract_id, ()))
         return infos
 
-    def _find_policy_refusal(self, info: ScheduleInfo) -> ErrorInfo | None:
-        """Return the refusal of the latest finished window, if a member's policy caused it.
+    def _add_warnings(self, info: ScheduleInfo, silent_members: Collection[str]) -> ScheduleInfo:
+        """The state stays `active`: windows are still fired, and a client of 0.6.0 decodes it."""
+        messages = []
+        if silent_members:
+            members = ", ".join(silent_members)
+            messages.append(f"{members} did not confirm that its approval still holds")
+        if refusal := self._find_latest_refusal(info):
+            messages.append(
+                f"its latest finished window that was not cancelled was refused: {refusal.message}"
+            )
+        return replace(info, message="; ".join(messages), waiting_for=tuple(silent_members))
 
-        No approver previews what an escrow refuses, such as the conditions of a recipient.
+    def _find_latest_refusal(self, info: ScheduleInfo) -> ErrorInfo | None:
+        """Return the refusal of the latest finished window that was not cancelled, if it has one.
+
+        No approver previews a missing input, or what an escrow refuses.
         """
         if (schedule := self._schedules.get(info.contract_id)) is None:
             return None
-        # One more than can be unfinished
-        for index in reversed(range(info.run_count)[-UNFINISHED_RUN_COUNT_MAX - 1 :]):
+        for index in reversed(range(info.run_count)[-_SEARCHED_WINDOW_COUNT_MAX:]):
             key = get_outcome_key(schedule.get_run_id(index))
             if (record := self._resources.ledger.get_local(key)) is not None:
                 refusal = decode(record.value, _Refusal).refusal
-                return refusal if refusal and refusal.reason in _POLICY_REASONS else None
+                if refusal is None or refusal.reason is not RefusalReason.CANCELLED:
+                    return refusal
         return None
 
     async def stop_schedule(

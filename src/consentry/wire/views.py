@@ -171,10 +171,11 @@ class ScheduleInfo(Struct, frozen=True, kw_only=True):
     every_seconds: int
     window_seconds: int
     state: ScheduleState
-    message: str  # Why it has ended or is suspended, or which approvers did not answer
+    message: str  # Why it has ended or is suspended. If active: `waiting_for`, or a refused window
     run_count: int  # The windows that have a run
     latest_run_id: str
     next_window_end: float | None  # In the past while earlier runs delay it
+    waiting_for: tuple[str, ...] = ()  # The approvers that have not confirmed an active schedule
 
 
 class SharedKeys(Struct, frozen=True):

@@ -363,6 +363,18 @@ def test_ready_run_and_schedule_name_a_silent_approver(alliance, open_console, s
         save_screenshot(run_page, "unconfirmed_run")
 
 
+def test_schedule_names_a_refused_window(alliance, open_console):
+    terms = {"title": "Too many rows", "conditions": {"max_result_rows": 1}}
+    sql = "SELECT account_id, $window_end FROM bank_02.accounts"
+    run = submit_contract(alliance, sql, owners=["bank_02"], schedule={"every": "3s"}, **terms)
+    wait_until(lambda: run.get_status().state == "refused")
+    page = open_console("bank_01", "analyst", "#/schedules")
+    row = page.get_by_role("row", name="Too many rows")
+    expect(row.locator(".badge")).to_have_text("Active, window refused", timeout=25_000)
+    expect(row).to_contain_text("was refused: ")
+    alliance.connect("bank_01").stop_schedule(run.contract_id)
+
+
 def test_health_page_warns_of_a_paused_node(alliance, open_console, save_screenshot):
     page = open_console("bank_04", "admin", "#/health")
     page.get_by_text("Suspected nodes").wait_for()

@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 
 from consentry.consent import plans
-from consentry.consent.approval import decisions, renewals, reviews
+from consentry.consent.approval import decisions, renewals, reviews, validity
 from consentry.model.errors import InvalidContractError
 from consentry.policy import evaluation
 from consentry.runs import drafting
@@ -34,7 +34,7 @@ def emulate_previous_release():
     with ExitStack() as stack:
         stack.enter_context(mock.patch.object(decisions, "EVALUATION_VERSION", 2))
         stack.enter_context(mock.patch.object(drafting, "_create_guard", return_value=None))
-        for module in (plans, renewals, reviews, evaluation):
+        for module in (plans, renewals, reviews, validity, evaluation):
             stack.enter_context(
                 mock.patch.object(module, "find_unmeasured_size", return_value=None)
             )

@@ -10,7 +10,7 @@ from consentry.consent.contracts import Contracts, SignedContract
 from consentry.consent.messages import RequestApproval
 from consentry.consent.notifications import notify_requester
 from consentry.consent.resources.data import TableResources
-from consentry.contracts.standing import get_window_end
+from consentry.contracts.standing import PARENT_REFUSAL_SUFFIX, get_window_end
 from consentry.ledger.interface import CATALOG_PREFIX, Record
 from consentry.model.encoding import decode
 from consentry.model.errors import PermissionDeniedError, RefusalReason, RefusedError
@@ -22,8 +22,6 @@ from consentry.wire.records import SlotRecord, get_sequence_key, get_slot_key
 from consentry.wire.storage import TableInfo
 from consentry.wire.views import WaitReason
 
-# Ends the message of a refusal that every later run of the standing contract would get too.
-PARENT_REFUSAL_SUFFIX = " The standing contract has no further run."
 _WAITING_COUNT_MAX = 10_000  # Per requester. A run that is not notified still polls.
 
 

@@ -31,6 +31,7 @@ from consentry.consent.scopes import get_generation
 from consentry.model.errors import ErrorInfo, NotFoundError, RefusalReason, RefusedError
 from consentry.policy.document import Policy
 from consentry.policy.evaluation import Evaluation
+from consentry.policy.guards import find_unmeasured_size
 from consentry.protocol.approving import (
     check_approved,
     check_unexpired,
@@ -252,6 +253,11 @@ class Validity:
                         raise create_origin_error(member)
                     check_approved(member, decision)
                     check_unrevoked(member, decision, stored_keys)
+                # This approval stays valid for the stored results, but each new run is refused.
+                contract = (await self._contracts.get_contract(contract_id)).contract
+                size = contract.conditions.min_group_size
+                if cause := find_unmeasured_size(contract, None, size):
+                    raise RefusedError(RefusalReason.REJECTED, member, f"conditions: {cause}")
                 renewals = await self.apply_to_dependencies(approvals, current)
                 is_provisional = renewals != approvals
                 check_approved(member, renewals[contract_id])

@@ -13,10 +13,10 @@ const mayStop = (item) =>
   ["active", "suspended"].includes(item.state) &&
   (item.requester === getQualifiedName() || hasRole("officer"));
 
-/** An active schedule has a `message` only if an approver has not confirmed its approval. */
-function createStateBadge({ state, message }) {
-  const isUnconfirmed = state === "active" && message;
-  return isUnconfirmed ? createBadge("pending", "Active, unconfirmed") : createBadge(state);
+/** An active schedule has a `message` if `waiting_for` is not empty, or a window was refused. */
+function createStateBadge({ state, message, waiting_for }) {
+  if (state !== "active" || !message) return createBadge(state);
+  return createBadge("pending", waiting_for?.length ? "Active, unconfirmed" : "Active, window refused");
 }
 
 export async function renderPage({ signal }) {
