@@ -1,10 +1,13 @@
-# A schedule read `active` while its escrow refused each window
+# A schedule had no message while each window was refused
 
-- **Found by:** a model-run test of an upgrade with a partitioned monitor.
-- **Symptom:** Each window was refused for a recipient's conditions, and the schedule had no message. The same happened if the escrow no longer hosted the requester.
-- **Cause:** The state came from the approvers' previews. Only the escrow compares their conditions, and it previews nothing.
-- **Fix:** A listing reports `suspended`, with the refusal, while the latest finished window was refused as `policy_violation` or `no_trusted_escrow`.
-  Windows are still fired, and the next one with another outcome makes it `active`. The original case now reads `suspended`, and its control `active`.
-- **Cost:** Up to five reads of the local replica for each listed active schedule, and no ledger round. A rule that refuses one window's values also suspends the schedule until the next window.
-- **Test:** `tests/simulation/alliance/test_refused_windows.py`
+- **Found by:** a model-run test of an upgrade with a partitioned monitor, and a model-run review of the first fix.
+- **Symptom:** Each window was refused for a recipient's conditions, and the schedule read `active` without a message. The same happened if the escrow no longer hosted the requester,
+  or an owner had dropped the table or changed a column's type.
+- **Cause:** The message came from the approvers' previews. They cover neither the tables nor what an escrow refuses.
+- **Fix:** The schedule stays `active`, since its windows are still fired. Its `message` has the refusal of the latest finished window that was not cancelled, whatever its reason.
+  The console tells this from a silent approver by the schedule's `waiting_for`.
+- **Cost:** Usually one or two reads of the local replica for each listed active schedule, at most 100, and no ledger round.
+- **Test:** `tests/simulation/alliance/test_refused_windows.py`, `tests/integration/console/test_status_messages.py::test_schedule_names_a_refused_window`
+- **Failed attempt:** The first fix reported `suspended`, for two reasons of refusal. A client of 0.6.0 cannot decode that state, so each of its listings failed for as long as the escrow refused.
+  It also missed `input_unavailable`, and one cancelled window hid the refusal.
 - **Rejected, by reasoning:** Ending the schedule would stop monitors that recover once the other owners add the condition, or the escrow hosts them again.
