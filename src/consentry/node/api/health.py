@@ -145,7 +145,5 @@ def _get_notice(context: NodeContext) -> str:
     if context.upgrades.versions.get_active_version() < version:
         return f"version {version} is not finalized; see `consentry upgrade status`"
     if not context.ledger.archive.is_redacted:
-        return (
-            "a backup can hold purged values; the archive is rewritten once all nodes answer"
-        )
+        return "a backup can hold purged values; the archive is rewritten once all nodes answer"
     return ""
