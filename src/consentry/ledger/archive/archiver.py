@@ -31,6 +31,7 @@ from consentry.ledger.archive.rule import (
     AGE_SECONDS_MIN,
     WITNESS_TOPIC,
     has_archived_kind,
+    has_table_kind,
     is_archivable,
     is_searched_by_version,
     is_table_history,
@@ -165,7 +166,9 @@ class Archiver:
         """The oldest contract or witness starts a pass over all rows, and the oldest catalog
         version one over the table history since."""
         needs_pruning = self._needs_pruning and topic == CONTRACT_TOPIC
-        if needs_pruning or self._is_oldest_archived(topic):
+        # A pruned row stays visible until a checkpoint, and must not start the same pass again.
+        is_pruned = any(map(self._store.is_pruned, self._find_oldest(topic)))
+        if needs_pruning or (not is_pruned and self._is_oldest_archived(topic)):
             self._needs_pruning &= not needs_pruning
             try:
                 await self._replication.run_with_repair(partial(self._prune_rows, topic))
@@ -208,7 +211,7 @@ class Archiver:
     async def _iter_rows(
         self, topic: str, end_sequence: int, includes_oldest: bool
     ) -> AsyncIterator[Entry]:
-        """Yield the rows of the archived kinds in log order, but the oldest of `topic` last.
+        """Yield the rows that a pass for `topic` may move, in log order, but its oldest last.
 
         That row is what starts a pass, so an interrupted pass starts again.
         """
@@ -216,12 +219,13 @@ class Archiver:
         if topic == CATALOG_TOPIC and oldest_entries:
             start_sequence = max(oldest_entries[0].sequence - _REORDERED_ROW_COUNT, 0)
         sequence = start_sequence
+        has_kind = has_table_kind if topic == CATALOG_TOPIC else has_archived_kind
         while sequence < end_sequence and (entries := index.list_log(sequence, _PAGE_SIZE)):
             sequence = entries[-1].sequence
             closed_keys = [
                 e.key.removeprefix(CLOSED_PREFIX)
                 for e in entries
-                if start_sequence and e.key.startswith(CLOSED_PREFIX)
+                if start_sequence and e.key.startswith(CLOSED_PREFIX) and has_kind(e.key)
             ]
             # These were still open during an earlier pass.
             entries += [
@@ -230,7 +234,8 @@ class Archiver:
                 if e.sequence <= start_sequence and index.is_row(e)
             ]
             for entry in entries:
-                if has_archived_kind(entry.key) and entry not in oldest_entries:
+                is_candidate = has_kind(entry.key) and not self._store.is_pruned(entry)
+                if is_candidate and entry not in oldest_entries:
                     yield entry
             await asyncio.sleep(_PAUSE_SECONDS)
         for entry in oldest_entries if includes_oldest else ():

@@ -55,6 +55,10 @@ def has_archived_kind(key: str) -> bool:
     return get_kind(key) in _ARCHIVED_KINDS
 
 
+def has_table_kind(key: str) -> bool:
+    return get_kind(key) in _TABLE_KINDS
+
+
 def is_searched_by_version(key: str, protocol_version: int) -> bool:
     """Return whether a node of `protocol_version` would find `key` in the archive."""
     return protocol_version >= 7 or get_kind(key) not in _VERSION_7_KINDS
@@ -91,6 +95,6 @@ def is_archivable(record: Record, now: float, get_record: Callable[[str], Record
 
 def is_table_history(record: Record, get_record: Callable[[str], Record | None]) -> bool:
     """Return whether a table change adds records of this kind, and `record` is not open."""
-    return get_kind(record.key) in _TABLE_KINDS and (
+    return has_table_kind(record.key) and (
         record.group == "" or get_record(CLOSED_PREFIX + record.key) is not None
     )

@@ -104,6 +104,10 @@ class Store:
         if entry.sequence != self.commits.last_sequence:
             self._write(Table.PRUNED_RECORDS, entry.sequence, None)
 
+    def is_pruned(self, entry: Entry) -> bool:
+        """Return whether the next checkpoint deletes the row of `entry`."""
+        return entry.sequence in self.commits.pending_rows[Table.PRUNED_RECORDS]
+
     def close_if_archived(self, entry: Entry) -> None:
         """Close an open row whose closure this replica has received only through the archive."""
         if self.archive.find_record(CLOSED_PREFIX + entry.key):
