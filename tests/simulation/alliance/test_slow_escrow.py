@@ -9,11 +9,13 @@ import pytest
 from consentry.consent.invalidation import erasures
 from consentry.consent.invalidation.deletion_reports import ReportDeletion
 from consentry.consent.messages import DeleteDerivedData, ListDependencies, ListHoldings
+from consentry.contracts.table_rules import TableChange
 from consentry.escrow.store.objects import RESULT_GROUP, SAVED_STEP_GROUP
 from consentry.transport.background_calls import RETRY_SECONDS_MAX
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS
 from consentry.wire.consent import Scope
 from consentry.wire.contract import ReuseDraft
+from consentry.wire.storage import TableInfo
 from tests.support.simulator.alliance.alliance import Alliance, use_hash_signatures
 from tests.support.simulator.alliance.data import TABLES
 from tests.support.simulator.alliance.scenarios import start_workload
@@ -32,8 +34,8 @@ REQUEST_TYPES = (DeleteDerivedData, ListDependencies, ListHoldings, ReportDeleti
 PENDING_GROUPS = ("pending_deletion", "pending_erasure", "unreported_deletion")
 
 
-def delay_handlers(world):
-    """Make each handler take three timeouts. Return the peak count of each caller and limit."""
+def delay_handlers(world, delay_seconds=3 * DEFAULT_TIMEOUT_SECONDS):
+    """Delay each handler. Return the peak count of each caller and limit."""
     running_counts, peak_counts = Counter(), Counter()
 
     def wrap_handler(node, handler):
@@ -42,7 +44,7 @@ def delay_handlers(world):
             running_counts[key] += 1
             peak_counts[key] = max(peak_counts[key], running_counts[key])
             try:
-                await asyncio.sleep(3 * DEFAULT_TIMEOUT_SECONDS)
+                await asyncio.sleep(delay_seconds)
                 return await handler(peer, request)
             finally:
                 running_counts[key] -= 1
@@ -114,6 +116,47 @@ def test_purges_at_a_slow_escrow_stay_within_their_limit_and_finish(monkeypatch)
             assert all(count <= key[2].request_count_max for key, count in peak_counts.items())
 
     monkeypatch.setattr(erasures, "_REPETITION_PERIOD_SECONDS", 100.0)
+    run_simulation(run_scenario())
+
+
+async def complete_purge(workload):
+    """Purge the snapshot that the analyses read. Return the report and the seconds until it."""
+    [owner], get_time = workload.world.list_machines(OWNERS[0]), workload.world.loop.time
+    snapshot_id = f"{TABLES[0]}.{workload.world.storages[OWNERS[0]].snapshot_numbers[TABLES[0]]}"
+    change, started_at = TableChange(TableInfo(TABLES[0], (), "new", 1, 1, 0.0, ""), 1), get_time()
+    purge = owner.services.erasures.complete_purge(change, [snapshot_id])
+    return await owner.process.create_task(purge), get_time() - started_at
+
+
+def test_purge_waits_for_a_slow_escrow_and_sends_each_request_once():
+    async def run_scenario():
+        async with start_workload(0, [ESCROW]) as workload:
+            await workload.officers[OWNERS[0]].apply_policy(RETAINING_POLICY)
+            await workload.run_analysis(workload.create_draft(reuse=ReuseDraft(("joined",), "1h")))
+            peak_counts = delay_handlers(workload.world, 1.5 * DEFAULT_TIMEOUT_SECONDS)
+            change, _ = await complete_purge(workload)
+            assert (change.pending_escrows, change.deleted_step_count) == ((), 1)
+            purge_keys = [key for key in peak_counts if "for purges" in key[2].name]
+            assert [peak_counts[key] for key in purge_keys if key[0].member == ESCROW] == [1, 1]
+
+    run_simulation(run_scenario())
+
+
+@pytest.mark.parametrize("fault", ["pause", "crash"])
+def test_purge_reports_a_silent_escrow_without_the_timeout_for_slow_ones(fault):
+    async def run_scenario():
+        async with start_workload(0, [ESCROW]) as workload:
+            await workload.run_analysis(workload.create_draft())
+            delay_handlers(workload.world)
+            purge = workload.start(complete_purge(workload))
+            await asyncio.sleep(1)
+            machines = workload.world.list_machines(ESCROW)
+            for machine in machines:
+                getattr(machine, fault)()
+            change, seconds = await purge
+            assert change.pending_escrows == (ESCROW,)
+            assert seconds < DEFAULT_TIMEOUT_SECONDS
+
     run_simulation(run_scenario())
 
 

@@ -12,7 +12,11 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from consentry.consent.invalidation.holdings import Holdings, list_escrows_for_deletion
-from consentry.consent.invalidation.purges import Purges
+from consentry.consent.invalidation.purges import (
+    SLOW_PEER_TIMEOUT_SECONDS,
+    Purges,
+    wait_for_silent_peer,
+)
 from consentry.consent.invalidation.reconciliation import Reconciliation
 from consentry.consent.messages import DeleteDerivedData, ListHoldings
 from consentry.consent.resources.peers import PeerResources
@@ -20,7 +24,9 @@ from consentry.contracts.table_rules import TableChange
 from consentry.model.encoding import compute_digest, decode
 from consentry.model.errors import ConsentryError
 from consentry.runtime.task_index import TaskIndex
-from consentry.runtime.tasks import gather_or_cancel
+from consentry.runtime.tasks import gather_or_cancel, retry_while_overloaded, wait_for_first
+from consentry.transport.hedging import call_member
+from consentry.transport.interface import Request, ResponseT
 from consentry.wire.api import PAGE_SIZE_MAX
 from consentry.wire.dependencies import Dependency
 from consentry.wire.records import RETENTION_USE_TOPIC
@@ -28,7 +34,6 @@ from consentry.wire.views import Holding
 
 _PENDING_GROUP = "pending_erasure"
 _PAGE_COUNT_MAX = 1000
-_INPUT_DELETION_TIMEOUT_SECONDS = 5.0
 _SWEEP_INTERVAL_SECONDS = 60.0
 # A holder that was fenced while it did not answer may still save a step during this time.
 _REPETITION_PERIOD_SECONDS = 3600.0
@@ -99,23 +104,29 @@ class Erasures:
 
     async def _ask_escrow(self, escrow: str, request: _Erasure) -> _EscrowOutcome | None:
         """Return None if the escrow does not answer."""
-        call_member = self._resources.call_member_when_admitted
-        results: list[Holding] = []
-        with contextlib.suppress(ConsentryError, TimeoutError):
-            step_count = await call_member(escrow, request.deletion)
-            async with asyncio.timeout(_INPUT_DELETION_TIMEOUT_SECONDS):
-                await self._delete_inputs(escrow)
-            cursor, now = None, self._resources.environment.get_time()
-            for _ in range(_PAGE_COUNT_MAX):
-                listing = ListHoldings(cursor, PAGE_SIZE_MAX, request.snapshot_ids, now)
-                page = await call_member(escrow, listing)
-                results += (
-                    self._holdings.name_parent(item) for item in page if item.kind == "result"
-                )
-                if len(page) < PAGE_SIZE_MAX:
-                    return _EscrowOutcome(step_count, results)
-                cursor = page[-1].position
+        silence = wait_for_silent_peer(self._resources, lambda: (escrow,))
+        with contextlib.suppress(ConsentryError):
+            return await wait_for_first([self._erase_at_escrow(escrow, request), silence])
         return None
+
+    async def _erase_at_escrow(self, escrow: str, request: _Erasure) -> _EscrowOutcome | None:
+        results: list[Holding] = []
+        step_count = await self._call_escrow(escrow, request.deletion)
+        await self._delete_inputs(escrow)
+        cursor, now = None, self._resources.environment.get_time()
+        for _ in range(_PAGE_COUNT_MAX):
+            listing = ListHoldings(cursor, PAGE_SIZE_MAX, request.snapshot_ids, now)
+            page = await self._call_escrow(escrow, listing)
+            results += (self._holdings.name_parent(item) for item in page if item.kind == "result")
+            if len(page) < PAGE_SIZE_MAX:
+                return _EscrowOutcome(step_count, results)
+            cursor = page[-1].position
+        return None
+
+    async def _call_escrow(self, escrow: str, request: Request[ResponseT]) -> ResponseT:
+        resources, seconds = self._resources, SLOW_PEER_TIMEOUT_SECONDS
+        call = partial(call_member, resources.transport, escrow, request, timeout_seconds=seconds)
+        return await retry_while_overloaded(resources.environment.random, call, seconds)
 
     async def _delete_inputs(self, escrow: str) -> None:
         # No time decides, since this member's clock may be ahead.

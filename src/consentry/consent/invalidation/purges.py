@@ -1,23 +1,47 @@
 """Stops the execution attempts that read purged snapshots."""
 
 import asyncio
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 
 from consentry.consent.invalidation.invalidator import (
     REPORT_TIMEOUT_SECONDS,
     Invalidation,
     Invalidator,
 )
-from consentry.consent.resources.ledger import LedgerResources
+from consentry.consent.resources.peers import PeerResources
 from consentry.model.encoding import compute_digest
 from consentry.protocol.issuing import get_purge_key
+from consentry.runtime.tasks import wait_for_first
 from consentry.wire.dependencies import Dependency
 
 _PAGE_SIZE = 250  # A page occupies the event loop for a few milliseconds.
+_POLL_SECONDS = 0.25
+# For a peer that answers pings. Repeating the purge would only add to its load.
+SLOW_PEER_TIMEOUT_SECONDS = 120.0
+
+
+async def wait_for_silent_peer(
+    resources: PeerResources, list_peers: Callable[[], Iterable[str]]
+) -> None:
+    """Return once a node or member in `list_peers()` is silent, or at the timeout for slow ones."""
+    transport, roster = resources.transport, resources.environment.roster
+
+    def is_silent(peer: str) -> bool:
+        if (member := peer.partition("/")[0]) not in roster:
+            return True
+        nodes = [node for node in roster.get_member(member).node_ids if peer in (member, str(node))]
+        return not nodes or transport.are_unreachable(nodes) or all(map(transport.is_silent, nodes))
+
+    with suppress(TimeoutError):
+        async with asyncio.timeout(SLOW_PEER_TIMEOUT_SECONDS):
+            await asyncio.sleep(REPORT_TIMEOUT_SECONDS)
+            while not any(map(is_silent, list_peers())):
+                await asyncio.sleep(_POLL_SECONDS)
 
 
 class Purges:
-    def __init__(self, resources: LedgerResources, invalidator: Invalidator) -> None:
+    def __init__(self, resources: PeerResources, invalidator: Invalidator) -> None:
         self._resources = resources
         self._invalidator = invalidator
 
@@ -43,8 +67,13 @@ class Purges:
                 lambda: [resources.create_record(key, None)],
             )
         )
-        await asyncio.wait([invalidation.task], timeout=REPORT_TIMEOUT_SECONDS)
-        if not invalidation.task.done():
+
+        def list_peers() -> tuple[str, ...]:
             return self._invalidator.describe_wait(invalidation)[0] or (resources.member,)
+
+        silence = wait_for_silent_peer(resources, list_peers)
+        await wait_for_first([asyncio.shield(invalidation.task), silence])
+        if not invalidation.task.done():
+            return list_peers()
         invalidation.task.result()
         return ()
