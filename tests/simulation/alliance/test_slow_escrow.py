@@ -6,11 +6,13 @@ from dataclasses import replace
 
 import pytest
 
+from consentry.client.loading.methods import REMOVAL_TIMEOUT_SECONDS
 from consentry.consent.invalidation import erasures
 from consentry.consent.invalidation.deletion_reports import ReportDeletion
 from consentry.consent.messages import DeleteDerivedData, ListDependencies, ListHoldings
 from consentry.contracts.table_rules import TableChange
 from consentry.escrow.store.objects import RESULT_GROUP, SAVED_STEP_GROUP
+from consentry.ledger.messages import LedgerBatch
 from consentry.transport.background_calls import RETRY_SECONDS_MAX
 from consentry.transport.interface import DEFAULT_TIMEOUT_SECONDS
 from consentry.wire.consent import Scope
@@ -18,7 +20,7 @@ from consentry.wire.contract import ReuseDraft
 from consentry.wire.storage import TableInfo
 from tests.support.simulator.alliance.alliance import Alliance, use_hash_signatures
 from tests.support.simulator.alliance.data import TABLES
-from tests.support.simulator.alliance.scenarios import start_workload
+from tests.support.simulator.alliance.scenarios import delay_requests, start_workload
 from tests.support.simulator.alliance.users import OFFICER, Analyst, Officer
 from tests.support.simulator.alliance.workload import (
     ESCROW,
@@ -105,7 +107,8 @@ def test_purges_at_a_slow_escrow_stay_within_their_limit_and_finish(monkeypatch)
             world = workload.world
             await workload.run_analysis(workload.create_draft(reuse=ReuseDraft(("joined",), "1h")))
             peak_counts = delay_handlers(world)
-            purges = [workload.start(workload.purge_table(OWNERS[0], TABLES[0])) for _ in range(12)]
+            arguments = OWNERS[0], TABLES[0], REMOVAL_TIMEOUT_SECONDS
+            purges = [workload.start(workload.purge_table(*arguments)) for _ in range(12)]
             [owner] = world.list_machines(OWNERS[0])
             for _ in range(20):
                 await owner.process.run(owner.services.holdings.list_holdings, OFFICER)
@@ -121,7 +124,7 @@ def test_purges_at_a_slow_escrow_stay_within_their_limit_and_finish(monkeypatch)
 
 async def complete_purge(workload):
     """Purge the snapshot that the analyses read. Return the report and the seconds until it."""
-    [owner], get_time = workload.world.list_machines(OWNERS[0]), workload.world.loop.time
+    owner, get_time = workload.world.list_machines(OWNERS[0])[0], workload.world.loop.time
     snapshot_id = f"{TABLES[0]}.{workload.world.storages[OWNERS[0]].snapshot_numbers[TABLES[0]]}"
     change, started_at = TableChange(TableInfo(TABLES[0], (), "new", 1, 1, 0.0, ""), 1), get_time()
     purge = owner.services.erasures.complete_purge(change, [snapshot_id])
@@ -138,6 +141,18 @@ def test_purge_waits_for_a_slow_escrow_and_sends_each_request_once():
             assert (change.pending_escrows, change.deleted_step_count) == ((), 1)
             purge_keys = [key for key in peak_counts if "for purges" in key[2].name]
             assert [peak_counts[key] for key in purge_keys if key[0].member == ESCROW] == [1, 1]
+
+    run_simulation(run_scenario())
+
+
+def test_purge_waits_for_a_slow_acknowledgment():
+    async def run_scenario():
+        async with start_workload(0, [OWNERS[0]]) as workload:
+            await workload.run_analysis(workload.create_draft())
+            delay_requests(workload, LedgerBatch, seconds=2.9)
+            change, _ = await complete_purge(workload)
+            delay_requests(workload)
+            assert (change.waiting_for, change.pending_escrows) == ((), ())
 
     run_simulation(run_scenario())
 

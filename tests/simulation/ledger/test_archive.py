@@ -327,6 +327,23 @@ def test_removed_rule_is_detected(name):
     pytest.fail(f"no schedule detected the mutation {name}")
 
 
+def test_pruned_rows_start_no_second_pass_before_their_checkpoint():
+    async def run_scenario():
+        async with start_member(0) as (_, _, machines):
+            archiver, store = machines[1].ledger.archiver, machines[1].ledger._store
+            with (
+                patch.object(store.commits._database, "checkpoint_bytes", 1 << 30),
+                patch.object(store, "prune_row", wraps=store.prune_row) as prune_row,
+                patch.object(archiver, "_prune_rows", wraps=archiver._prune_rows) as prune_rows,
+            ):
+                await asyncio.sleep(SETTLING_SECONDS)
+            counts = Counter(call.args[0].key for call in prune_row.call_args_list)
+            assert set(counts.values()) == {1}
+            assert prune_rows.call_count <= len(store.archive.manifests)
+
+    run_simulation(run_scenario())
+
+
 def test_archiving_continues_if_the_oldest_contract_precedes_its_archived_version():
     async def run_scenario():
         async with start_member(0) as (_, history, machines):

@@ -2,11 +2,14 @@
 
 import asyncio
 import random
+from unittest.mock import patch
 
 import pytest
 
 from consentry.contracts.table_rules import LoadRequest
 from consentry.ledger.archive import archiver
+from consentry.ledger.archive.rule import get_kind
+from consentry.ledger.interface import Record
 from consentry.model.errors import ConflictError, RefusedError
 from consentry.tables import manifests, retirement, store
 from consentry.tables.records import SNAPSHOT_PREFIX
@@ -160,3 +163,24 @@ def test_history_is_archived_by_volume_while_nodes_restart(simulate, monkeypatch
         assert await machine.read_values() == list(range(2, 130))
 
     simulate(run_scenario, node_count=3, seed=seed)
+
+
+def test_pass_over_table_history_looks_up_no_record_of_an_analysis(simulate, monkeypatch):
+    monkeypatch.setattr(archiver, "SEGMENT_VERSION_COUNT", 10)
+    monkeypatch.setattr(archiver, "KEPT_VERSION_COUNT", 5)
+
+    async def run_scenario(machines):
+        (machine,) = machines
+        ledger, now = machine.ledger, machine.environment.get_time()
+        await ledger.append([Record(f"fence/{index:064x}", b"", now) for index in range(50)])
+        is_archived = ledger.archiver._is_archived
+        with patch.object(ledger.archiver, "_is_archived", wraps=is_archived) as lookup:
+            machine.process.run(ledger.archiver.start)
+            await append_ids(machine, range(20))
+            await asyncio.sleep(60)
+        kinds = {get_kind(call.args[0].key) for call in lookup.call_args_list}
+        assert ledger._store.archive.manifests
+        assert "snapshot" in kinds
+        assert "fence" not in kinds
+
+    simulate(run_scenario, node_count=1)

@@ -250,7 +250,7 @@ class Workload:
         storage = self.world.storages[self.random.choice(OWNERS)]
         storage.snapshot_numbers[self.random.choice(TABLES)] += 1
 
-    async def purge_table(self, owner, table):
+    async def purge_table(self, owner, table, timeout_seconds=10.0):
         """Return once the owner reports that no attempt reads the table's current snapshot."""
         world, numbers = self.world, self.world.storages[owner].snapshot_numbers
         snapshot_id = f"{table}.{numbers[table]}"
@@ -262,7 +262,7 @@ class Workload:
         async def purge_at_node(machine):
             return await machine.services.erasures.complete_purge(change, [snapshot_id])
 
-        while (await call_any_node(world, owner, purge_at_node, 10.0)).waiting_for:
+        while (await call_any_node(world, owner, purge_at_node, timeout_seconds)).waiting_for:
             await asyncio.sleep(0.5)
         world.checker.purge_steps[owner, snapshot_id] = world.loop.step_count
 
