@@ -6,14 +6,22 @@ from unittest import mock
 
 import pytest
 
+from consentry.consent.messages import DeleteDerivedData, ListDependencies
 from consentry.contracts.table_rules import TableChange
-from consentry.escrow.store.objects import RESULT_GROUP, RETAINED_GROUP, SAVED_STEP_GROUP
+from consentry.escrow.store.object_store import ObjectStore
+from consentry.escrow.store.objects import (
+    RESULT_GROUP,
+    RESULT_TOPIC,
+    RETAINED_GROUP,
+    SAVED_STEP_GROUP,
+)
+from consentry.model.errors import UnavailableError
 from consentry.wire.consent import Scope
 from consentry.wire.contract import ReuseDraft
 from tests.simulation.alliance.test_coverage import get_machine, revoke_scope
 from tests.support.simulator.alliance.data import TABLES
 from tests.support.simulator.alliance.restores import roll_back, take_snapshot
-from tests.support.simulator.alliance.scenarios import SCOPE, start_workload
+from tests.support.simulator.alliance.scenarios import SCOPE, delay_requests, start_workload
 from tests.support.simulator.alliance.users import OFFICER, Analyst
 from tests.support.simulator.alliance.workload import (
     ESCROW,
@@ -188,5 +196,59 @@ def test_objects_that_are_stored_after_their_deletion_are_deleted(has_crash):
             await asyncio.sleep(10)
             assert not list_objects(workload)
             assert workload.world.storages[ESCROW].deleted_blob_ids
+
+    run_simulation(run_scenario())
+
+
+def test_repeated_deletion_lists_no_results_of_a_contract_that_has_none_left():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await workload.run_analysis(workload.create_draft(), 0)
+            ledger = get_machine(workload, ESCROW).ledger
+            with mock.patch.object(ledger, "list_records", wraps=ledger.list_records) as listing:
+                await workload.officers[OWNER].revoke(SCOPE)
+                await asyncio.sleep(3 * REPETITION_SECONDS)
+            topics = [call.args[0] for call in listing.call_args_list if call.kwargs.get("subject")]
+            assert topics.count(RESULT_TOPIC) == 1
+            assert not list_objects(workload)
+
+    run_simulation(run_scenario())
+
+
+def test_repeated_deletion_finds_the_results_of_an_interrupted_one_by_contract_and_origin():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            origin = await workload.run_analysis(workload.create_draft(reuse=REUSE), 0)
+            await workload.run_analysis(workload.create_draft(), 0)
+            assert workload.world.counts["computations with reuse"]
+            failures = [UnavailableError("interrupted")]
+            delete_objects = ObjectStore.delete_objects
+
+            async def fail_once(store, objects, *arguments, **options):
+                if arguments and failures:
+                    raise failures.pop()
+                return await delete_objects(store, objects, *arguments, **options)
+
+            with mock.patch.object(ObjectStore, "delete_objects", fail_once):
+                await workload.officers[OWNER].revoke(Scope("contract", origin.status.contract_id))
+                await asyncio.sleep(3)
+            assert not failures
+            assert not list_objects(workload)
+
+    run_simulation(run_scenario())
+
+
+def test_deletions_of_one_sweep_share_one_reconciliation():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            analysts = [await workload.run_analysis(workload.create_draft(), 0) for _ in range(5)]
+            for analyst in analysts:
+                await workload.officers[OWNER].revoke(Scope("contract", analyst.status.contract_id))
+            delay_requests(workload, DeleteDerivedData, seconds=2)
+            requests = []
+            workload.world.network.request_observers.append(lambda *item: requests.append(item[2]))
+            await asyncio.sleep(3 * REPETITION_SECONDS)
+            assert requests.count(ListDependencies("all")) == 1
+            assert not get_machine(workload, OWNER).ledger.list_open_local("pending_deletion")
 
     run_simulation(run_scenario())

@@ -236,24 +236,32 @@ class Holdings:
         return has_withdrawal(await retry_while_unavailable(random, read))
 
     async def _sweep_deletions(self) -> None:
-        environment = self._resources.environment
+        environment, tasks = self._resources.environment, self._resources.tasks
         delay_seconds = (1 + environment.node.index) * _SWEEP_INTERVAL_SECONDS
+        requests: dict[str, asyncio.Task[None]] = {}
         for record in self._resources.ledger.list_open_local(_DELETION_GROUP):
             # A record from the future was written under a clock that was ahead.
             is_due = abs(environment.get_time() - record.time) > delay_seconds
             if is_due and record.key not in self._repeated_keys:
-                self._repeated_keys.add(record.key)
-                self._resources.tasks.start(self._repeat_deletions(record))
+                target = decode(record.value, ScopeGeneration)
+                requests[record.key] = tasks.start(self.request_deletions(target, is_repeat=True))
+        if requests:
+            self._repeated_keys.update(requests)
+            # A reconciliation reads every stored object, so all records of a sweep share one.
+            reconciliation = tasks.start(self._reconcile_after(requests.values()))
+            for key, request in requests.items():
+                tasks.start(self._close_deletion(key, (reconciliation, request)))
 
-    async def _repeat_deletions(self, record: Record) -> None:
+    async def _reconcile_after(self, requests: Iterable[asyncio.Task[None]]) -> None:
+        assert self.reconcile_escrows is not None
+        # Concurrent requests would obtain two receipts for one object.
+        await asyncio.wait(requests, timeout=_SWEEP_INTERVAL_SECONDS)
+        await self.reconcile_escrows()
+
+    async def _close_deletion(self, key: str, steps: Iterable[asyncio.Task[None]]) -> None:
         try:
-            assert self.reconcile_escrows is not None
-            # Concurrent requests would obtain two receipts for one object.
-            target = decode(record.value, ScopeGeneration)
-            requests = self._resources.tasks.start(self.request_deletions(target, is_repeat=True))
-            await asyncio.wait([requests], timeout=_SWEEP_INTERVAL_SECONDS)
-            await self.reconcile_escrows()
-            await requests
-            self._resources.ledger.publish([self._resources.create_closure(record.key)])
+            for step in steps:
+                await step
+            self._resources.ledger.publish([self._resources.create_closure(key)])
         finally:
-            self._repeated_keys.remove(record.key)
+            self._repeated_keys.remove(key)

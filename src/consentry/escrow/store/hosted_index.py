@@ -35,6 +35,8 @@ class HostedIndex:
         self._expired_results: dict[str, HostedObject] = {}  # Those that have left the heap
         self._runs: dict[str, tuple[str, str]] = {}  # The contract id and run id, by result key
         self._run_byte_counts: Counter[tuple[str, str]] = Counter()
+        self._origin_ids: dict[str, list[str]] = {}  # By the key of a result that has any
+        self._result_counts: Counter[str] = Counter()  # By the id of their contract or an origin
 
     def add_object(self, stored: StoredObject) -> None:
         if stored.key not in self._objects:
@@ -44,6 +46,10 @@ class HostedIndex:
             if isinstance(stored, StoredResult):
                 self._runs[stored.key] = run = stored.contract_id, stored.run_id
                 self._run_byte_counts[run] += item.byte_count
+                origin_ids = [origin.contract_id for origin in stored.origins]
+                if origin_ids:
+                    self._origin_ids[stored.key] = origin_ids
+                self._result_counts.update([stored.contract_id, *origin_ids])
                 heapq.heappush(self._expiry_heap, (item.expires_at, stored.key))
 
     def remove_object(self, key: str) -> None:
@@ -58,6 +64,13 @@ class HostedIndex:
                 self._run_byte_counts[run] -= item.byte_count
                 if not self._run_byte_counts[run]:
                     del self._run_byte_counts[run]
+                for contract_id in (item.contract_id, *self._origin_ids.pop(key, ())):
+                    self._result_counts[contract_id] -= 1
+                    if not self._result_counts[contract_id]:
+                        del self._result_counts[contract_id]
+
+    def has_derived_result(self, contract_id: str) -> bool:
+        return contract_id in self._result_counts
 
     def get_result_bytes(self, contract_id: str, run_id: str) -> int:
         return self._run_byte_counts[contract_id, run_id]

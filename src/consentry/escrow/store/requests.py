@@ -114,11 +114,14 @@ class StoreRequests:
 
     async def _delete_dependents(self, peer: Peer, request: DeleteDerivedData) -> int:
         contract_ids = [item.name for item in request.dependencies if item.kind == "contract"]
+        if not all(map(is_contract_id, contract_ids)):
+            raise InvalidRequestError("a contract id must have 64 hexadecimal digits")
+        unsettled_ids = await self._select_unsettled(peer.member, contract_ids)
         await self._record_withdrawals(peer.member, contract_ids)
         invalidated = InvalidatedSet(request.dependencies)
         objects = [
             item
-            for item in (*await self._find_results(contract_ids), *await self._store.list_objects())
+            for item in (*await self._find_results(unsettled_ids), *await self._store.list_objects())
             if peer.member in item.approvers
             and invalidated.contains_any(item.list_dependencies(peer.member))
         ]
@@ -126,9 +129,23 @@ class StoreRequests:
         await send_reports(self._resources, reports)
         return sum(isinstance(item, SavedStep) for item in objects)
 
+    async def _select_unsettled(self, approver: str, contract_ids: list[str]) -> list[str]:
+        """Omit each contract that the local replica lists as withdrawn, and without a result.
+
+        If that replica lacks a result, `_observe_object` deletes it on its arrival.
+        """
+        ledger = self._resources.ledger
+        if not contract_ids or ledger.get_status().storage_error is not None:
+            return contract_ids
+        index = await self._store.get_index()
+        return [
+            contract_id
+            for contract_id in contract_ids
+            if index.has_derived_result(contract_id)
+            or ledger.get_local(_get_withdrawal_key(contract_id, approver)) is None
+        ]
+
     async def _record_withdrawals(self, approver: str, contract_ids: Collection[str]) -> None:
-        if not all(map(is_contract_id, contract_ids)):
-            raise InvalidRequestError("a contract id must have 64 hexadecimal digits")
         resources = self._resources
         keys = (_get_withdrawal_key(contract_id, approver) for contract_id in contract_ids)
         records = [
