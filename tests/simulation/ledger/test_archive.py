@@ -280,6 +280,20 @@ def test_lookup_reads_only_the_files_that_it_needs():
     run_simulation(count_file_reads())
 
 
+def test_keys_of_one_contract_share_one_search_of_the_indexes():
+    async def count_searches():
+        async with start_member(0, node_count=1) as (_, history, (machine,)):
+            await asyncio.sleep(SETTLING_SECONDS)
+            reader = machine.ledger._store.archive
+            keys = [f"{kind}/{history.contract_ids[1]}" for kind in ("contract", "fence")]
+            reader.clear_caches()
+            with patch.object(reader, "list_files", wraps=reader.list_files) as list_files:
+                assert list(map(reader.find_record, keys)) == [history.records[k] for k in keys]
+            assert list_files.call_count == 1
+
+    run_simulation(count_searches())
+
+
 def test_lookup_of_a_long_lived_contract_reads_a_bounded_number_of_files():
     async def count_file_reads():
         async with start_member(0, node_count=1) as (_, history, (machine,)):

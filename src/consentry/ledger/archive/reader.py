@@ -32,7 +32,7 @@ from consentry.model.encoding import decode
 from consentry.model.errors import UnavailableError
 
 _CACHED_FILE_COUNT = 24
-_CACHED_TERM_COUNT = 256
+_CACHED_TERM_COUNT = 2048  # The rows of one analysis share a few terms, and others lie between them.
 
 _get_position = attrgetter("time", "key")
 
@@ -52,6 +52,7 @@ class ArchiveReader:
         self.files = files
         self.manifests: dict[str, Manifest] = {}  # By ledger key, without the replaced ones
         self._replaced_keys: set[str] = set()
+        self._full_terms: set[str] = set()  # Only their keys have narrow terms.
         self.unreadable_digests: set[str] = set()
         self.needs_repair = asyncio.Event()
         self._indexes: dict[str, Sequence[int]] = {}  # By digest
@@ -64,6 +65,7 @@ class ArchiveReader:
     def add_manifest(self, record: Record) -> None:
         self.manifests[record.key] = manifest = decode(record.value, Manifest)
         self._replaced_keys.update(manifest.replaced_keys)
+        self._full_terms.update(manifest.full_terms)
         for key in self._replaced_keys.intersection((record.key, *manifest.replaced_keys)):
             if replaced := self.manifests.pop(key, None):
                 self._indexes.pop(replaced.index_digest, None)
@@ -99,7 +101,9 @@ class ArchiveReader:
     def find_record(self, key: str) -> Record | None:
         if not self.manifests or not has_archived_kind(key):
             return None
-        files = self._find_files(get_key_term(key), get_narrow_key_term(key))
+        files = self._find_files(term := get_key_term(key))
+        if term in self._full_terms:
+            files = files + self._find_files(get_narrow_key_term(key))
         versions = [self._load_records(file.digest).get(key) for file in files]
         return min(filter(None, versions), key=get_precedence, default=None)
 
