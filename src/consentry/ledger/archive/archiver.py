@@ -68,7 +68,9 @@ COMBINED_FILE_COUNTS = (48, 512)  # Its small segments are combined into these s
 _FULL_TERM_COUNT_MAX = 10_000  # Each adds 20 bytes to the manifest.
 _RECORD_OVERHEAD_BYTES = 150
 _PAGE_SIZE = 128  # A page occupies the event loop for a few milliseconds.
-_PAUSE_SECONDS = 0.002
+# A pause is this many times as long as its page took, which includes the wait for a core.
+_PAUSE_FACTOR = 3.0
+_PAUSE_SECONDS_MIN, _PAUSE_SECONDS_MAX = 0.002, 0.5
 _REORDERED_ROW_COUNT = 2000  # Replicas store records in different orders.
 _OPEN_RETRY_SECONDS = 2.0
 
@@ -220,6 +222,8 @@ class Archiver:
             start_sequence = max(oldest_entries[0].sequence - _REORDERED_ROW_COUNT, 0)
         sequence = start_sequence
         has_kind = has_table_kind if topic == CATALOG_TOPIC else has_archived_kind
+        get_time = asyncio.get_running_loop().time
+        started_at = get_time()
         while sequence < end_sequence and (entries := index.list_log(sequence, _PAGE_SIZE)):
             sequence = entries[-1].sequence
             closed_keys = [
@@ -237,7 +241,9 @@ class Archiver:
                 is_candidate = has_kind(entry.key) and not self._store.is_pruned(entry)
                 if is_candidate and entry not in oldest_entries:
                     yield entry
-            await asyncio.sleep(_PAUSE_SECONDS)
+            pause_seconds = _PAUSE_FACTOR * (get_time() - started_at)
+            await asyncio.sleep(min(max(pause_seconds, _PAUSE_SECONDS_MIN), _PAUSE_SECONDS_MAX))
+            started_at = get_time()
         for entry in oldest_entries if includes_oldest else ():
             yield entry
 
