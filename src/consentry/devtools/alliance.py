@@ -176,7 +176,8 @@ class LocalAlliance:
                 for node in stopped_nodes:
                     replace_lost_directory(self.directory, cluster, node)
                     write_missing_limits(cluster, node)
-                _fork_nodes(self.directory, stopped_nodes)
+                is_restart = any(node.is_running for node in cluster.nodes)
+                _fork_nodes(self.directory, stopped_nodes, is_restart)
         return nodes
 
     def _generate_data(self, banks: list[str]) -> None:
@@ -228,8 +229,12 @@ def _can_recover(states: list[NodeState]) -> bool:
     return are_all_up or states.count("serving") > len(states) // 2
 
 
-def _fork_nodes(directory: Path, nodes: list[NodeEntry]) -> None:
-    """Start a supervisor for `nodes`, and store their process identities in them."""
+def _fork_nodes(directory: Path, nodes: list[NodeEntry], is_restart: bool) -> None:
+    """Start a supervisor for `nodes`, and store their process identities in them.
+
+    With `is_restart`, it stays in the caller's session. Linux gives each session an equal share of
+    busy cores, so one session per restart would starve the nodes of the first start.
+    """
     log_path = directory / "supervisor.log"
     with open(log_path, "ab") as log_file:
         report = subprocess.run(
@@ -240,7 +245,8 @@ def _fork_nodes(directory: Path, nodes: list[NodeEntry]) -> None:
             stderr=log_file,
             cwd="/",
             env={**os.environ, processes.MARKER_VARIABLE: str(directory)},
-            start_new_session=True,
+            start_new_session=not is_restart,
+            process_group=0 if is_restart else None,
         ).stdout.splitlines()
     if len(report) != len(nodes):
         raise UnavailableError(f"the supervisor failed; {log_path} holds:\n{log_path.read_text()}")

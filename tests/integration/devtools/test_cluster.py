@@ -71,6 +71,8 @@ def test_nodes_are_killed_restarted_stopped_and_started_again(alliance):
     run_command("cluster", "start-node", directory, "bank_02", 2)
     assert get_states(directory) == ["serving"] * 6
     assert alliance.get_node("bank_02", 0).pid != nodes[3]["pid"]
+    # Each session gets an equal share of busy cores, so restarts must not multiply them.
+    assert len({os.getsid(node.pid) for node in alliance.nodes}) == 2
     assert run_contract(alliance) == result
 
     alliance.pause_node("bank_01", 1)
