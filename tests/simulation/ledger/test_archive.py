@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections import Counter
+from itertools import pairwise
 from unittest.mock import patch
 
 import pytest
@@ -354,6 +355,24 @@ def test_pruned_rows_start_no_second_pass_before_their_checkpoint():
             counts = Counter(call.args[0].key for call in prune_row.call_args_list)
             assert set(counts.values()) == {1}
             assert prune_rows.call_count <= len(store.archive.manifests)
+
+    run_simulation(run_scenario())
+
+
+def test_pass_with_slow_pages_leaves_most_of_the_event_loop_to_requests():
+    async def run_scenario():
+        async with start_member(0, node_count=1) as (world, _, (machine,)):
+            ledger, start_times = machine.ledger, []
+            list_log = ledger._store.index.list_log
+
+            def list_slowly(sequence, _):
+                start_times.append(world.loop.now)
+                world.loop.now += 0.05
+                return list_log(sequence, 4)
+
+            with patch.object(ledger._store.index, "list_log", list_slowly):
+                await wait_until(lambda: len(start_times) >= 5)
+            assert min(end - start for start, end in pairwise(start_times)) > 0.19
 
     run_simulation(run_scenario())
 
