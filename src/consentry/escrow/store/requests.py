@@ -119,9 +119,10 @@ class StoreRequests:
         unsettled_ids = await self._select_unsettled(peer.member, contract_ids)
         await self._record_withdrawals(peer.member, contract_ids)
         invalidated = InvalidatedSet(request.dependencies)
+        results = await self._find_results(unsettled_ids)
         objects = [
             item
-            for item in (*await self._find_results(unsettled_ids), *await self._store.list_objects())
+            for item in (*results, *await self._store.list_objects())
             if peer.member in item.approvers
             and invalidated.contains_any(item.list_dependencies(peer.member))
         ]

@@ -32,7 +32,7 @@ from consentry.model.encoding import decode
 from consentry.model.errors import UnavailableError
 
 _CACHED_FILE_COUNT = 24
-_CACHED_TERM_COUNT = 2048  # The rows of one analysis share a few terms, and others lie between them.
+_CACHED_TERM_COUNT = 2048  # The rows of an analysis share a few terms, but are not adjacent.
 
 _get_position = attrgetter("time", "key")
 
