@@ -286,7 +286,9 @@ def test_keys_of_one_contract_share_one_search_of_the_indexes():
         async with start_member(0, node_count=1) as (_, history, (machine,)):
             await asyncio.sleep(SETTLING_SECONDS)
             reader = machine.ledger._store.archive
-            keys = [f"{kind}/{history.contract_ids[1]}" for kind in ("contract", "fence")]
+            full_terms = {term for item in reader.manifests.values() for term in item.full_terms}
+            name = next(i for i in history.contract_ids if f"digest {i[:8]}" not in full_terms)
+            keys = [f"contract/{name}", f"fence/{name}"]
             reader.clear_caches()
             with patch.object(reader, "list_files", wraps=reader.list_files) as list_files:
                 assert list(map(reader.find_record, keys)) == [history.records[k] for k in keys]
