@@ -6,6 +6,9 @@ On 0.6.0, the 20-minute run missed its delivery target, and the run with 200 sch
 |---|---|---|---|---|
 | `--duration 1200 --seed 6041` | 36abff0e | 20 of its own, beside a busy disk | `erasure` invalid, through the checker's mistake below | 2,760 of 2,760; at most 42 s |
 | The same | 27cfa8be | 10, beside a busy disk | P1, P4, `schedules` and `retention` invalid: **failed**, as below | 754 of 817 |
+| The same | 1ee4e093 | 10, shared with profilers and one test process | None: stopped after 7 minutes, as slow as the previous run | |
+| The same | With the first two archive fixes, and the purge's | The same | None: stopped after 11 minutes, overloaded | |
+| The same | With the [fixes below](#what-overloaded-ten-cores), but without the larger cache, and with longer archive pauses | 10, shared with profilers and tests at a low priority | None: **failed** after the 20 minutes, as below | |
 | `--duration 600 --schedules 200 --rate 0.3 --wave 0 --banks 5` | e259c870 | 14, shared | All valid | 333 of 334: **failed**, by [one window](bugs/slow_approvals_put_windows_in_backlog.md) |
 | The same, with each run's timings logged, to find that cause | Before that fix | 12, shared | All valid | 367 of 367 |
 | `--upgrade-from c3416d7 --duration 180 --seed 71336` | c97f17ba | 7, saturated | All valid | 627 of 628: **failed** |
@@ -26,6 +29,32 @@ Other tests used the machine's disk and remaining cores from the fifth minute. T
 | P4: results that lack a batch | All 173 lack the batch of the purge on which the harness gave up, so that it is not in the history. With that entry added, each equals pooled DuckDB. But 58 analyses were still unfinished at the end |
 | `schedules`: two windows without a result, and a stop that timed out | The nodes logged both windows as ready after the harness had given up on them |
 | `retention`: two releases with keys of ended outputs | The checker's mistake. The owner had revoked an escrow that its approval omitted, which covers nothing. P2's check knew that rule, and this one now uses it too. A second reader judged that as strict |
+
+## What overloaded ten cores
+
+The node processes used 5 to 7 of the cores, all workers 2 to 3, and the clients and the relay under 1. The guess that hedged pulls mattered was not confirmed: they were not prominent in any profile, and were left unchanged.
+
+| Cause | Evidence |
+|---|---|
+| [Archive passes and lookups](bugs/archive_passes_repeat_and_fill_the_event_loop.md) | 17% to 30% of the busiest nodes' samples |
+| [Repeated deletions](bugs/repeated_deletions_list_settled_contracts.md) | About 13% after broad revocations |
+| [A session for each restart](bugs/restarts_starve_a_local_alliance.md) | Nodes that were never restarted waited for a core up to 91% of the time. This is an effect of one machine |
+| [A purge's fixed timeouts](bugs/purge_never_completes_at_slow_peers.md) | Five pending reports in a row |
+
+The gain of each was not measured by itself. The median revocation of the half minute from each time, in seconds:
+
+| Run | 300 s | 450 s | 600 s | 630 s | 780 s | 1,080 s |
+|---|--:|--:|--:|--:|--:|--:|
+| 27cfa8be | 4.0 | 5.8 | 10.0 | 14.2 | 24.4 | Stopped |
+| Two archive fixes, and the purge's | 4.2 | 8.1 | 14.0 | 14.8 | Stopped | |
+| The last run | 7.4 | 5.5 | 4.2 | 2.7 | 3.3 | 3.3 |
+
+The last run had no harness error during its 1,200 s of load. No revocation timed out, the slowest took 30 s, and no change of a table took over 33 s. Then it failed twice, and the checker never ran:
+
+- Two nodes that were erased at 1,183 s did not serve within 60 s. The load continued meanwhile, with a further wave. On idle cores, such a recovery takes 12 to 14 s and 13 CPU-seconds,
+  with either cache: 40% in checkpoints, and 40% in storing the pulled records. The ledger had 82,000 rows, because pauses of up to 0.5 s had kept the archiver from finishing its passes.
+  They are now at most 50 ms. The deferred work may also have helped that run, and **whether such a node now recovers in time is not known.**
+- One bank's final listing of runs timed out after 30 s, while tests took another 1.2 cores. The larger cache addresses that. No fault run has been made with it, or with the shorter pauses.
 
 ## One step at two escrows
 

@@ -297,6 +297,22 @@ def test_keys_of_one_contract_share_one_search_of_the_indexes():
     run_simulation(count_searches())
 
 
+def test_repeated_lookups_in_many_files_read_each_file_once():
+    async def count_file_reads():
+        async with start_member(0, node_count=1) as (_, history, (machine,)):
+            for _ in range(50):
+                await history.add_contract(machine.ledger, OLD_TIME)
+            await asyncio.sleep(SETTLING_SECONDS)
+            reader = machine.ledger._store.archive
+            reader.clear_caches()
+            with patch.object(reader.files, "read_file", wraps=reader.files.read_file) as read_file:
+                assert all(reader.find_record(f"fence/{i}") for i in 2 * history.contract_ids)
+            digests = [call.args[0] for call in read_file.call_args_list]
+            assert len(digests) == len(set(digests)) > 30
+
+    run_simulation(count_file_reads())
+
+
 def test_lookup_of_a_long_lived_contract_reads_a_bounded_number_of_files():
     async def count_file_reads():
         async with start_member(0, node_count=1) as (_, history, (machine,)):
@@ -361,7 +377,7 @@ def test_pruned_rows_start_no_second_pass_before_their_checkpoint():
     run_simulation(run_scenario())
 
 
-def test_pass_with_slow_pages_leaves_most_of_the_event_loop_to_requests():
+def test_pass_with_slow_pages_leaves_half_of_the_event_loop_to_requests():
     async def run_scenario():
         async with start_member(0, node_count=1) as (world, _, (machine,)):
             ledger, start_times = machine.ledger, []
@@ -374,7 +390,7 @@ def test_pass_with_slow_pages_leaves_most_of_the_event_loop_to_requests():
 
             with patch.object(ledger._store.index, "list_log", list_slowly):
                 await wait_until(lambda: len(start_times) >= 5)
-            assert min(end - start for start, end in pairwise(start_times)) > 0.19
+            assert min(end - start for start, end in pairwise(start_times)) > 0.09
 
     run_simulation(run_scenario())
 

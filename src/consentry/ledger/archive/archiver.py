@@ -68,9 +68,8 @@ COMBINED_FILE_COUNTS = (48, 512)  # Its small segments are combined into these s
 _FULL_TERM_COUNT_MAX = 10_000  # Each adds 20 bytes to the manifest.
 _RECORD_OVERHEAD_BYTES = 150
 _PAGE_SIZE = 128  # A page occupies the event loop for a few milliseconds.
-# A pause is this many times as long as its page took, which includes the wait for a core.
-_PAUSE_FACTOR = 3.0
-_PAUSE_SECONDS_MIN, _PAUSE_SECONDS_MAX = 0.002, 0.5
+# A pause is as long as its page took. With longer ones, a busy node's passes fall behind.
+_PAUSE_SECONDS_MIN, _PAUSE_SECONDS_MAX = 0.002, 0.05
 _REORDERED_ROW_COUNT = 2000  # Replicas store records in different orders.
 _OPEN_RETRY_SECONDS = 2.0
 
@@ -241,7 +240,7 @@ class Archiver:
                 is_candidate = has_kind(entry.key) and not self._store.is_pruned(entry)
                 if is_candidate and entry not in oldest_entries:
                     yield entry
-            pause_seconds = _PAUSE_FACTOR * (get_time() - started_at)
+            pause_seconds = get_time() - started_at
             await asyncio.sleep(min(max(pause_seconds, _PAUSE_SECONDS_MIN), _PAUSE_SECONDS_MAX))
             started_at = get_time()
         for entry in oldest_entries if includes_oldest else ():

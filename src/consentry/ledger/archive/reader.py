@@ -31,7 +31,7 @@ from consentry.ledger.storage.locators import compute_locator
 from consentry.model.encoding import decode
 from consentry.model.errors import UnavailableError
 
-_CACHED_FILE_COUNT = 24
+_CACHED_FILE_COUNT = 128  # Concurrent listings and deletions each read their own range of files.
 _CACHED_TERM_COUNT = 2048  # The rows of an analysis share a few terms, but are not adjacent.
 
 _get_position = attrgetter("time", "key")
