@@ -14,6 +14,8 @@
   It first missed a second pin after a precondition's outcome, a snapshot comparison or the reuse of a step. `test_second_pins.py` has a mutation for each.
 - **Still refused:** A run for which the purging owner has released rows or an estimate, such as a window that started together with the one that took another owner's last bytes. One that attaches a run, or whose table was dropped.
   One whose owner [could still roll back to 0.6.0](purge_after_rollback_misses_second_pin.md), since a purge there would not stop an execution on the new pin.
+  One with a permit that names a saved step, even if its attempt never had the other permits: the owner's ledger is then the same as after a result from that step, which has no release record.
+  Ignoring such permits pins a finished run again (the mutation `IGNORE_ORIGINS`). A fix needs the escrow's statement that no attempt stored a result, and was not attempted. `test_second_pins.py` has the expected failure.
 - **Remains:** An escrow of release 0.6.0, or a request that delegates the approvals, does not compare snapshots. If two drivers of one run straddle the purge, the outcome can then keep the earlier approval.
   The result is still that of the later pin; only the `complete_through` in its status can be too early.
 - **Wrong guess:** A second pin was first rejected, as needing a proof that no permit of the first exists. Closed permits without a release suffice.

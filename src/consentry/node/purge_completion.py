@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
 
@@ -10,6 +11,7 @@ from consentry.ledger.interface import CLOSED_PREFIX, Record
 from consentry.node.context import NodeContext
 from consentry.tables.records import PURGE_GROUP, PURGE_PREFIX
 from consentry.wire.records import get_sequence_key, get_sequence_number
+from consentry.wire.storage import TableInfo
 
 RESUME_INTERVAL_SECONDS = 10.0
 SNAPSHOT_BATCH_SIZE = 20_000  # Their ids fit one ledger record.
@@ -17,12 +19,23 @@ SNAPSHOT_BATCH_SIZE = 20_000  # Their ids fit one ledger record.
 _logger = logging.getLogger(__name__)
 
 
+def _split_into_batches(snapshot_ids: Sequence[str]) -> Iterator[tuple[str, ...]]:
+    for offset in range(0, len(snapshot_ids), SNAPSHOT_BATCH_SIZE):
+        yield tuple(snapshot_ids[offset : offset + SNAPSHOT_BATCH_SIZE])
+
+
 async def complete_purge(context: NodeContext, catalog_version: int) -> TableChange:
-    """Delete the old parts, stop the runs that read them, and have the escrows delete copies."""
-    table, history = await context.tables.upkeep.delete_purged_parts(catalog_version)
+    """Stop the runs that read the old parts, delete those, and have the escrows delete copies."""
+
+    async def stop_executions(table: TableInfo, snapshot_ids: Sequence[str]) -> None:
+        """A missing part refuses a run for good, whereas a stopped one can be pinned again."""
+        for batch in _split_into_batches(snapshot_ids):
+            await context.services.erasures.stop_executions(TableChange(table, 0), batch)
+
+    upkeep = context.tables.upkeep
+    table, history = await upkeep.delete_purged_parts(catalog_version, stop_executions)
     total = TableChange(table, 0, history.part_count)
-    for offset in range(0, len(history.snapshot_ids), SNAPSHOT_BATCH_SIZE):
-        snapshot_ids = history.snapshot_ids[offset : offset + SNAPSHOT_BATCH_SIZE]
+    for snapshot_ids in _split_into_batches(history.snapshot_ids):
         batch = await context.services.erasures.complete_purge(total, snapshot_ids)
         total = replace(
             total,

@@ -35,6 +35,7 @@ from consentry.runtime.environment import Environment
 from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.parts import PartStore
 from consentry.tables.purging import (
+    DeletionCallback,
     PurgedHistory,
     delete_history,
     is_table_name_known,
@@ -288,12 +289,17 @@ class TableMutations:
         change.snapshot = snapshot
         return TableChange(snapshot.table, base.table.row_count - snapshot.table.row_count), number
 
-    async def delete_purged_parts(self, catalog_version: int) -> tuple[TableInfo, PurgedHistory]:
+    async def delete_purged_parts(
+        self, catalog_version: int, before_deletion: DeletionCallback | None = None
+    ) -> tuple[TableInfo, PurgedHistory]:
         """Delete what the purge that `catalog_version` has committed covers at this member."""
         version = await self._catalog.read_version(catalog_version)
         assert version.event is not None
         snapshot = await self._catalog.read_snapshot(version.event.details["snapshot_id"])
-        return snapshot.table, await delete_history(self._catalog, self._parts, version, snapshot)
+        history = await delete_history(
+            self._catalog, self._parts, version, snapshot, before_deletion
+        )
+        return snapshot.table, history
 
     async def _reset_inferred_types(self, snapshot: Snapshot) -> Snapshot:
         """Take the type from each column that got it from an append, and has no value left."""

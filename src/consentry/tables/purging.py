@@ -6,6 +6,7 @@ catalog version keeps later loads from adding a covered part, so any node can de
 
 import asyncio
 from collections import defaultdict
+from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -16,10 +17,14 @@ from consentry.tables.catalog import VersionedCatalog
 from consentry.tables.parts import PartStore, is_purged
 from consentry.tables.records import CatalogVersion, Part, Purge, PurgeReference, Snapshot
 from consentry.tables.retention import SNAPSHOT_RETENTION_HOURS, PartRetention
+from consentry.wire.storage import TableInfo
 
 # An escrow can keep a step or outputs of a snapshot for their retention after the last run on it.
 _HISTORY_HOURS = SNAPSHOT_RETENTION_HOURS + DURATION_SECONDS_MAX // 3600 + 4 * 24
 _DELETION_BATCH_SIZE = 500
+
+# It takes the table after the purge, and the ids of the snapshots whose parts are deleted next.
+DeletionCallback = Callable[[TableInfo, Sequence[str]], Awaitable[None]]
 
 
 @dataclass(frozen=True)
@@ -66,7 +71,11 @@ async def _find_first_version(
 
 
 async def delete_history(
-    catalog: VersionedCatalog, parts: PartStore, version: CatalogVersion, snapshot: Snapshot
+    catalog: VersionedCatalog,
+    parts: PartStore,
+    version: CatalogVersion,
+    snapshot: Snapshot,
+    before_deletion: DeletionCallback | None,
 ) -> PurgedHistory:
     """Delete the parts that the purge in `snapshot`, which `version` has committed, covers."""
     assert snapshot.purge is not None
@@ -101,6 +110,8 @@ async def delete_history(
                 parts_by_table[table_name] |= dict.fromkeys(replaced.parts)
         elif not kept_parts.issuperset(earlier.parts):
             affected_ids.append(snapshot_id)
+    if before_deletion is not None:
+        await before_deletion(snapshot.table, affected_ids)
     own_parts = parts_by_table.pop(name, {})
     kept_parts.update(*parts_by_table.values())
     # Release 0.5.0 let a later load add an upload whose columns the purged table had never had.

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from consentry.consent.messages import RequestApproval
+from consentry.consent.messages import RequestApproval, RequestPermit
 from consentry.transport.hedging import call_member
 from tests.simulation.alliance.test_preconditions import CONDITIONS, set_row_counts
 from tests.simulation.alliance.test_purges_of_pinned_runs import (
@@ -15,8 +15,8 @@ from tests.simulation.alliance.test_reuse_across_loads import FILTERED_APPEND, s
 from tests.support.simulator.alliance.alliance import Alliance, use_hash_signatures
 from tests.support.simulator.alliance.data import TABLES
 from tests.support.simulator.alliance.quota_scenarios import OWNER, submit_draft, wait_for_outcome
-from tests.support.simulator.alliance.scenarios import start_workload
-from tests.support.simulator.alliance.workload import MEMBERS, REQUESTER, Workload
+from tests.support.simulator.alliance.scenarios import delay_requests, start_workload
+from tests.support.simulator.alliance.workload import MEMBERS, OWNERS, REQUESTER, Workload
 from tests.support.simulator.mutation import Edit, apply_mutation
 from tests.support.simulator.runner import run_simulation
 
@@ -76,6 +76,23 @@ def test_run_that_used_its_pin_without_releasing_rows_is_not_pinned_again(finish
     run_simulation(request_approval_after_purge(finish_run))
     with apply_mutation(edits), pytest.raises(AssertionError, match="pinned two snapshot sets"):
         run_simulation(request_approval_after_purge(finish_run))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its permit names the step")
+def test_run_that_has_only_matched_a_saved_step_continues_after_a_purge():
+    async def run_scenario():
+        async with start_workload(0) as workload:
+            await save_step_and_load(workload, ())
+            workload.world.network.get_extra_delay = lambda _, node, request, is_reply: (
+                30.0 * (isinstance(request, RequestPermit) and node.member == OWNERS[1])
+            )
+            analyst = await submit_draft(workload)
+            await asyncio.sleep(2)
+            await workload.purge_table(OWNER, TABLES[0])
+            delay_requests(workload)
+            return await wait_for_outcome(workload, analyst)
+
+    assert run_simulation(run_scenario()).reason is None
 
 
 def test_member_that_can_still_roll_back_keeps_the_purged_pin():

@@ -152,6 +152,15 @@ def test_another_node_completes_a_purge_in_batches(simulate, monkeypatch):
         erase = context.services.erasures.complete_purge = mock.AsyncMock(
             side_effect=lambda change, _: change
         )
+        stopped_batches = []
+
+        async def read_snapshots(change, batch):
+            """A run that is not stopped yet must still find its parts, also after a crash."""
+            for snapshot_id in batch:
+                assert 7 in await machines[1].read_values(snapshot_id)
+            stopped_batches.append(list(batch))
+
+        context.services.erasures.stop_executions = read_snapshots
         resumption = asyncio.ensure_future(purge_completion.resume_purges(context))
         await asyncio.sleep(120)
         resumption.cancel()
@@ -159,6 +168,7 @@ def test_another_node_completes_a_purge_in_batches(simulate, monkeypatch):
             snapshot_ids[:2],
             snapshot_ids[2:],
         ]
+        assert stopped_batches == [snapshot_ids[:2], snapshot_ids[2:]]
         await assert_row_is_erased(machines[1:])
 
     simulate(run_scenario, node_count=3)

@@ -72,16 +72,22 @@ class Erasures:
         interval_seconds = (1 + self._resources.environment.node.index) * _SWEEP_INTERVAL_SECONDS
         self._resources.tasks.start_periodic(interval_seconds, self._repeat_deletions)
 
+    async def stop_executions(
+        self, change: TableChange, snapshot_ids: Sequence[str]
+    ) -> tuple[str, ...]:
+        """Record the purge of `snapshot_ids`, and return whose answers are missing."""
+        # The record of an earlier purge covers the other snapshots until every escrow has answered.
+        if unpurged_ids := await self._purges.select_unpurged(snapshot_ids):
+            await self._record_erasure(change, unpurged_ids)
+        return await self._purges.stop_executions(snapshot_ids)
+
     async def complete_purge(self, change: TableChange, snapshot_ids: Sequence[str]) -> TableChange:
         """Return `change` with what the escrows hold of the purged `snapshot_ids`."""
         if not snapshot_ids:
             return change
         resources = self._resources
         request = _Erasure(tuple(snapshot_ids))
-        # The record of an earlier purge covers the other snapshots until every escrow has answered.
-        if unpurged_ids := await self._purges.select_unpurged(snapshot_ids):
-            await self._record_erasure(change, unpurged_ids)
-        waiting_for = await self._purges.stop_executions(snapshot_ids)
+        waiting_for = await self.stop_executions(change, snapshot_ids)
         escrows = await list_escrows_for_deletion(resources)
         replies = await gather_or_cancel(self._ask_escrow(escrow, request) for escrow in escrows)
         outcomes = [reply for reply in replies if reply is not None]
