@@ -7,7 +7,7 @@ column of a CTE, it may reach every operation of its statement.
 import re
 from collections.abc import Iterable, Iterator
 
-from consentry.ir.plan import PlanRequest
+from consentry.ir.plan import RESULT_QUERY, PlanRequest
 from consentry.model.sql import normalize_tokens
 
 _OPERATOR = r"(?:[-+*/%<>=!]+|(?:not )?i?like|between|is (?:not )?distinct from)"
@@ -89,6 +89,9 @@ _TYPE_FUNCTION = re.compile(
 )
 _RETYPED_USE = r"(?<= cast_to_type \() {0}(?= , )"  # The result has the second argument's type.
 _FACTOR_USE = r" \* {0}| {0}(?= \* )"
+_LABEL_USE = r"(?:(?<=^ select)|(?<= ,)) {0}(?= as (\w+) (?:,|from) )"
+# A set operation converts the other branch, and a quoted name may hide a parenthesis or an alias.
+_LABEL_HAZARD = re.compile(r' (?:union|except|intersect) |"')
 _INTEGER_DIVISION = re.compile(r" (?:/ /|\"//\"|divide \() ")
 
 
@@ -111,8 +114,8 @@ def is_only_compared(computation: PlanRequest, name: str) -> bool:
 
 
 def is_only_compared_or_multiplied(computation: PlanRequest, name: str) -> bool:
-    """Like `is_only_compared`, but `$name` may also be a whole factor of a product."""
-    return not _list_uncompared_texts(computation, name, _FACTOR_USE)
+    """Like `is_only_compared`, but `$name` may also be a whole factor or a result's label."""
+    return not _list_uncompared_texts(computation, name, _FACTOR_USE, allows_labels=True)
 
 
 def may_copy_type(computation: PlanRequest, name: str) -> bool:
@@ -126,15 +129,41 @@ def may_divide_integers(computation: PlanRequest, name: str) -> bool:
     return any(map(_INTEGER_DIVISION.search, _list_uncompared_texts(computation, name)))
 
 
-def _list_uncompared_texts(computation: PlanRequest, name: str, *safe_uses: str) -> list[str]:
+def _list_uncompared_texts(
+    computation: PlanRequest, name: str, *safe_uses: str, allows_labels: bool = False
+) -> list[str]:
     parameter = _format_parameter(name)
     use = re.compile("|".join(_COMPARED_USES + safe_uses).format(parameter))
-    texts = [normalize_tokens(sql) for _, sql in computation.queries]
+    texts = [
+        _erase_labels(text, parameter) if allows_labels and query_name == RESULT_QUERY else text
+        for query_name, sql in computation.queries
+        for text in [normalize_tokens(sql)]
+    ]
     kinds = {sql_type.partition("(")[0] for _, sql_type in computation.parameter_types}
+    types = {f"${key.lower()}": sql_type for key, sql_type in computation.parameter_types}
+
+    def split_between(match: re.Match[str]) -> str:
+        bound_types = {"VARCHAR" if bound == "''" else types.get(bound) for bound in match.groups()}
+        is_rounded = bound_types == {"DOUBLE", "VARCHAR"}  # The text may have over 15 digits.
+        return match[0] if is_rounded else f" >= {match[1]} and '' <= {match[2]}"
+
     # One float bound makes BETWEEN round its other bound too.
     if "DOUBLE" not in kinds or kinds.isdisjoint({"BIGINT", "DECIMAL"}):
-        texts = [_BETWEEN.sub(r" >= \1 and '' <= \2", text) for text in texts]
+        texts = [_BETWEEN.sub(split_between, text) for text in texts]
     return [text for text in texts if re.search(parameter, use.sub(" ''", text))]
+
+
+def _erase_labels(text: str, parameter: str) -> str:
+    """Erase `parameter` where it is a whole output of the outermost SELECT that nothing reads."""
+
+    def erase_label(match: re.Match[str]) -> str:
+        prefix = text[: match.start()]
+        is_outermost = prefix.count("(") == prefix.count(")")
+        return " ''" if is_outermost and text.split().count(match[1]) == 1 else match[0]
+
+    if not text.startswith(" select ") or _LABEL_HAZARD.search(text):
+        return text
+    return re.sub(_LABEL_USE.format(parameter), erase_label, text)
 
 
 def is_only_searched(computation: PlanRequest, name: str) -> bool:

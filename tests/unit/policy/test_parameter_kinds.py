@@ -70,6 +70,7 @@ def is_allowed_by_template(sql, limits, value):
         ("SELECT balance // ($p) band FROM t", {"min": 1000}, 1000, 1000.0),
         ("FROM t WHERE card = ($p) + 4000000000000000000", {"values": [0]}, 0, 0.0),
         ("FROM t WHERE card BETWEEN $p AND 4000000000000000000.5", {"values": [0]}, 0, 0.0),
+        (f"FROM t WHERE card BETWEEN $p AND '{CARD}'", {"min": 0}, 0, 0.0),
         ("FROM t, t u WHERE t.card BETWEEN $p AND u.card", {"values": [0]}, 0, 0.0),
         ("SELECT cast_to_type(time, $p) FROM t", {"min": DAY}, DAY, MIDNIGHT),
         ("SELECT cast_to_type(time, $p) FROM t", {"min": DAY}, DAY, "2027-01-01"),

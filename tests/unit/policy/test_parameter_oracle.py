@@ -126,7 +126,14 @@ def test_each_text_function_is_executed_and_converts_no_text_unseen(connection):
     forms |= {"__between": ["? BETWEEN 42 AND 42"], "struct_pack": ["struct_pack(a := ?)"]}
     forms |= {"struct_extract": ["struct_extract({'a': ?}, 'a')"], "flatten": ["flatten([[?]])"]}
     forms |= {name: [f"{name}(?, '42', '!')"] for name in ("like_escape", "ilike_escape")}
-    forms |= {"hamming": ["hamming(?, '142')"]}
+    forms |= {name: [f"{name}(?, '142')"] for name in ("hamming", "mismatches")}
+    aggregates = connection.execute(FUNCTIONS_SQL.replace("'scalar', 'macro', ", "")).fetchall()
+    for name in ("list_aggr", "list_aggregate"):
+        forms[name] = [
+            f"{name}([?], '{aggregate}'{f', {operand}' * (count - 1)})"
+            for aggregate, count in aggregates
+            for operand in (["1", "42", "'42'"] if count > 1 else [""])
+        ]
     arities = connection.execute(FUNCTIONS_SQL.replace("'macro'", "'macro', 'window'")).fetchall()
     for name, count in (item for item in arities if item[0] in _TEXT_FUNCTIONS - forms.keys()):
         suffix = " OVER ()" * (name in ("lag", "lead", "first_value", "last_value", "nth_value"))
@@ -158,6 +165,14 @@ def test_each_text_function_is_executed_and_converts_no_text_unseen(connection):
         *("damerau_levenshtein(account, $p) <= 1", "greatest(account, $p)", "max_by($p, id)"),
         *("format('{}', $p)", "json_object('a', $p)", "approx_count_distinct($p) / count(*)"),
         *("account COLLATE NOCASE = $p", "account COLLATE NOACCENT = $p", "substr($p, 2)"),
+        *("array_to_string([$p, account], ' > ')", "list_string_agg([$p])", "list_sort([$p])"),
+        *("list_aggregate([$p], 'string_agg', '>')", "list_last([$p])", "list_count([$p])"),
+        *("[upper(x) FOR x IN [$p]]", "nfc_normalize($p)", "md5_number($p)", "arbitrary($p)"),
+        *("str_split_regex($p, ',')", "mismatches(account, $p) < 2"),
+        *(
+            pytest.param(item, marks=pytest.mark.xfail(strict=True, reason="It is not listed"))
+            for item in ("to_json([$p])", "map([$p], [id])", "histogram($p)")
+        ),
         pytest.param(
             "account = $p COLLATE NOCASE",
             marks=pytest.mark.xfail(strict=True, reason="The binder folds the operand of COLLATE"),
@@ -237,6 +252,26 @@ def test_no_function_distinguishes_a_float_from_an_integer_unseen(connection):
         ("WITH c AS (FROM t WHERE card > $p) SELECT 'over ' || $p, id FROM c", 2.5, "approve"),
         ("SELECT sum(amount) * (1 + $p) FROM t", 0.5, "approve"),
         ("SELECT booked_at + ($p + 1) * INTERVAL 1 DAY FROM t", 0.5, "approve"),
+        ("SELECT $p AS threshold, count(*) FROM t WHERE card > $p * 100", 900.5, "approve"),
+        ("SELECT max(id), $p AS threshold FROM t WHERE card BETWEEN $p AND 1000", 0.5, "approve"),
+        ("SELECT $p AS v FROM t WHERE card = V + 4000000000000000000", 0.5, "review"),
+        ("SELECT $p AS v, v + card FROM t", 0.5, "review"),
+        ("SELECT $p AS v FROM t UNION ALL SELECT card FROM t", 0.5, "review"),
+        ("SELECT card + #2 FROM (SELECT card, $p AS v FROM t)", 0.5, "review"),
+        ('SELECT card + #2 AS ")" FROM (SELECT card, $p AS v FROM t)', 0.5, "review"),
+        ("FROM t WHERE card BETWEEN $p AND '4000000000000000001'", 0.0, "review"),
+        ("FROM t WHERE card BETWEEN '4000000000000000001' AND $p", 0.5, "review"),
+        *(
+            pytest.param(
+                sql, 0.5, "approve", marks=pytest.mark.xfail(strict=True, reason="A nested label")
+            )
+            for sql in (
+                "SELECT 'over ' || $p FROM t WHERE rate > $p ORDER BY id",
+                "SELECT 'over ' || $p FROM t WHERE rate > $p UNION ALL SELECT 'none'",
+                "WITH c AS (SELECT 'over ' || $p FROM t WHERE rate > $p) FROM c",
+                "SELECT 'over ' || $p FROM t WHERE card > $p * 100",
+            )
+        ),
         ("SELECT account = '' || $p FROM t", 2.0, "review"),
         ("FROM t WHERE card = $p + 4000000000000000000", 0.5, "review"),
         pytest.param(
@@ -269,6 +304,22 @@ def test_float_needs_a_review_only_if_it_may_round_an_integer(sql, value, expect
 def test_float_needs_no_review_for_the_rounding_of_another(condition, expected):
     typed = create_typed_contract(f"FROM t WHERE {condition}", 0.25).computation
     contract = create_contract(sql=typed.queries[0][1], values={"p": 0.25, "q": 100.5})
+    contract = replace(contract, computation=replace(contract.computation, tables=typed.tables))
+    for policy in list_policies("contract.parameters.p < 0"):
+        assert get_action(contract, policy) == expected
+
+
+@pytest.mark.parametrize(
+    ("condition", "expected"),
+    [
+        ("card BETWEEN $p AND $Q", "review"),
+        ("card BETWEEN $p AND 9 AND account BETWEEN $Q AND '5'", "approve"),
+    ],
+)
+def test_float_needs_a_review_beside_a_text_parameter_as_a_bound(condition, expected):
+    typed = create_typed_contract(f"FROM t WHERE {condition}", 0.0).computation
+    values = {"p": 0.0, "Q": "4000000000000000001"}
+    contract = create_contract(sql=typed.queries[0][1], values=values)
     contract = replace(contract, computation=replace(contract.computation, tables=typed.tables))
     for policy in list_policies("contract.parameters.p < 0"):
         assert get_action(contract, policy) == expected

@@ -3,6 +3,7 @@
 import datetime
 from decimal import Decimal
 
+import duckdb
 import pytest
 from msgspec.structs import replace
 
@@ -21,6 +22,7 @@ from consentry.wire.parameter_limits import ParameterLimits
 TYPES = {"id": "BIGINT", "amount": "DECIMAL(18,2)", "at": "TIMESTAMP", "day": "DATE"}
 COLUMNS = (*map(Column, TYPES, TYPES.values()), Column("code", "VARCHAR"))
 LARGE_ID = 3_000_000_001
+CARD = 4_000_000_000_000_000_001
 TIME = datetime.datetime(2026, 1, 1, 10)
 
 
@@ -64,6 +66,8 @@ def create_contracts(sql, default, value):
         ('code FROM t WHERE "at" >= $Value', [TIME.date(), "2026-01-01"]),
         ("code FROM t WHERE day BETWEEN $Value - INTERVAL 1 DAY AND $Value", [TIME.date(), TIME]),
         ("count(*) FILTER (day >= $Value) FROM t", [TIME.date(), TIME]),
+        ("code FROM t WHERE id::INTEGER BETWEEN $Value AND '9'", [1, LARGE_ID]),
+        (f"code FROM t WHERE id BETWEEN $Value AND {CARD}", [1, LARGE_ID, Decimal("0.5")]),
         ("$Value, code FROM t", [1, LARGE_ID, 0.5]),
         ("code, sum(amount * $Value) FROM t GROUP BY 1", [Decimal("0.5"), Decimal("10.25"), 2]),
     ],
@@ -108,6 +112,30 @@ def test_value_that_changes_the_released_rows_is_refused(sql, default, value):
         retype_flows(parent, child, plan)
     with pytest.raises(InvalidContractError, match="other terms"):
         verify_child("parent", parent, replace(child, flows=create_flows(plan)))
+
+
+@pytest.mark.parametrize(
+    ("condition", "default", "value"),
+    [
+        (f"id BETWEEN $Value AND {CARD}", 0, 0.0),
+        (f"id BETWEEN $Value AND '{CARD}'", 0, 0.0),
+        (f"id BETWEEN $Value AND {CARD}", Decimal("0.0"), 0.0),
+        (f"id NOT BETWEEN $Value AND {CARD}", 0.0, 0),
+        (f"id BETWEEN $Value AND id - 1 OR id = {CARD}", 0, 0.0),
+        ("amount BETWEEN $Value AND '2.495'", Decimal("0.001"), 0),
+        ("amount BETWEEN $Value AND '2.495'", 0.0, 0),
+        ("day BETWEEN '2026-01-01 09:00' AND $Value", TIME, TIME.date()),
+    ],
+)
+def test_type_that_widens_a_fixed_bound_is_refused(condition, default, value):
+    row = f"SELECT {CARD + 1} AS id, 2.5::DECIMAL(18,2) AS amount, DATE '2026-01-01' AS day"
+    with duckdb.connect() as connection:
+        sql = f"SELECT {condition} FROM ({row})"
+        matches = [connection.execute(sql, {"Value": v}).fetchone() for v in (default, value)]
+    assert matches == [(False,), (True,)]
+    test_value_that_changes_the_released_rows_is_refused(
+        f"code FROM t WHERE {condition}", default, value
+    )
 
 
 @pytest.mark.parametrize(

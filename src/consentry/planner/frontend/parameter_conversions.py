@@ -58,7 +58,8 @@ _TEXT_FUNCTIONS = _COUNTING_FUNCTIONS.union(
     hamming sha1 greatest least max_by min_by argmax argmin mode group_concat listagg format printf
     json_object json_array list_concat list_cat array_concat array_cat list_intersect
     array_intersect && @> <@ array_has_all array_position list_indexof list_element list_distinct
-    array_distinct list_unique flatten""".split(),  # noqa: SIM905
+    array_distinct list_unique flatten list_aggr list_aggregate list_sort list_apply nfc_normalize
+    md5_number str_split_regex mismatches arbitrary""".split(),  # noqa: SIM905
 )
 _UNKNOWN_NUMBER_TYPES = "BIGINT DOUBLE"
 _COMPARISON_FUNCTIONS = ("=", "!=", "<", "<=", ">", ">=")
