@@ -89,6 +89,12 @@ def test_value_runs_under_a_more_general_default(sql, default, value):
     assert_accepted(sql, default, value)
 
 
+@pytest.mark.xfail(strict=True, reason="The flows do not show that the operands fit a float")
+@pytest.mark.parametrize(("default", "value"), [(1, 0.5), (0.5, 1)])
+def test_float_and_integer_run_beside_a_short_bound(default, value):
+    assert_accepted("code FROM t WHERE amount BETWEEN $Value AND 100", default, value)
+
+
 def assert_accepted(sql, default, value):
     parent, child = create_contracts(sql, default, value)
     plan = create_plan(child.computation)
