@@ -10,7 +10,7 @@ Paths are under `src/consentry`. The measurements are of real nodes, with links 
 | `escrow/stages/shuffle_blocks.py`: shuffles pass no stream queue | 15 staged runs at 40 Mbit/s: 28 connections to peers, 287 descriptors, 84 MiB, 23 MiB of unlinked files | 60 runs: 34, 305, 87 MiB, 26 MiB | Harmless. One release per run, no eviction, and right results. Admitted runs and tasks bound them |
 | `escrow/jobs.py`: results that await replication | 192 runs at 40 Mbit/s: 139 descriptors, 303 MiB, one release. Now 143, 349 MiB | 768 runs: 283 descriptors, 2,339 MiB, 5.2 releases per run. Now 133 to 137, 446 to 456 MiB, one release | [Fixed](bugs/small_results_overflow_replication.md) |
 | `escrow/executions.py`: overload counts toward 50 failures | No repeated attempt in the two loads above | 1,674 failed attempts in the 768 runs, all from rejected copies. Now none | Fixed at two more sources: those copies, and [a full scanner queue](bugs/full_scanner_queue_fails_started_stream.md). The count stays, since each such attempt has released rows. An owner that rejects new streams for five minutes still adds one |
-| `runs/fetch.py`: a chunk's timeout | 32 simulated fetches on a slow link: one delivery each | 128 simulated, and 100 real ones at 10 Mbit/s: one each. The real ones had 136 | [Fixed](bugs/queued_chunks_repeat_deliveries.md), also for [a client with one URL](bugs/one_url_abandons_queued_downloads.md) |
+| `runs/fetch.py`: a chunk's timeout | 32 simulated fetches on a slow link: one delivery each | 128 simulated, and 100 real ones at 10 Mbit/s: one each. The real ones had 136 | [Fixed](bugs/queued_chunks_repeat_deliveries.md), but see below for a client with one URL |
 | `runs/retries.py`: another job's writes refuse a run | Two real writers: both were refused. Now only the endless one | Four simulated jobs that fit only alone: all finish | [Fixed](bugs/larger_writer_refused_for_endless_job.md) in the supervisor, for up to four restarts |
 | `owner/scan/estimates.py`: rows outside the sample | 8 runs of 90 MiB: a peak of 725 MiB | 32 runs: 1,701 MiB, and 9 were refused. With right estimates, 726 MiB | **Open** |
 
@@ -49,7 +49,8 @@ The expected failure is `tests/unit/owner/test_known_estimates.py`.
 To admit one more, a holder must lose its inputs, which its owners then release again. Nothing tells an endless run from a long one before `limits.job_timeout_seconds`, so that would
 repeat the releases of valid runs under load. It was not built. The expected failure is in `tests/unit/escrow/test_runaway_requesters.py`.
 
-**Downloads by separate clients with one URL each.** Such a client abandons a download without bytes after 5 s, [unless its other downloads receive some](bugs/one_url_abandons_queued_downloads.md) and no node of its member is silent.
-It cannot see another client's downloads. If the abandoned fetch has an unanswered chunk request, the gateway resets the connection that all its fetches share, and they start new deliveries.
-0.6.0 has the same timeout and reset. Waiting for the chunk instead of resetting would change what closes a delivery's permits, so it was not tried.
+**Downloads by a client with one URL.** Such a client may be behind a load balancer, so it abandons a download without bytes after 5 s, and doubles that time. If the abandoned fetch has an
+unanswered chunk request, the gateway resets the connection that all its fetches share, and they start new deliveries. 100 fetches at 10 Mbit/s all got their rows, after 212 s and 2,269 deliveries.
+With 32 requests at a time they took 263 s and 1,294 deliveries. 0.6.0 has the same timeout and reset. Waiting for the chunk instead of resetting would change what closes a delivery's permits, so it was not tried.
+Waiting while the client's other downloads receive bytes [was built and undone](bugs/one_url_abandons_queued_downloads.md), since it broke failover.
 The expected failure is `test_download_resets.py::test_abandoned_fetch_repeats_no_other_delivery`.

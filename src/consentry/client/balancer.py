@@ -5,8 +5,7 @@ The other nodes behind it answer the probes of a paused one, and name it in thei
 
 import asyncio
 import math
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
-from contextlib import asynccontextmanager
+from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
 from consentry.model.errors import AuthenticationError, ConsentryError, UnavailableError
@@ -20,7 +19,6 @@ _UPLOAD_BYTES_PER_SECOND = 1_000_000  # Until then, a copy would only share the 
 _HEALTH_TIMEOUT_SECONDS = 1.25  # The node probes for half a second.
 _HEALTH_INTERVAL_SECONDS = 1.0
 _SINGLE_NODE_INTERVAL_SECONDS = 60.0
-_QUEUED_STALL_FACTOR = 24  # Ends the wait on a connection that only the load balancer has lost.
 
 
 class Balancer:
@@ -31,8 +29,6 @@ class Balancer:
         self._next_check_at = -math.inf
         self._has_unanswered_check = False
         self._has_silent_node = False
-        self._do_all_nodes_answer = False
-        self._download_progress_at = -math.inf
 
     async def send_request(
         self, send_copy: Callable[[], Coroutine[Any, Any, ResultT]], byte_count: int
@@ -67,53 +63,13 @@ class Balancer:
                 copy.cancel()
             await asyncio.gather(*copies, return_exceptions=True)
 
-    def record_download_progress(self) -> None:
-        self._download_progress_at = asyncio.get_running_loop().time()
-
-    @asynccontextmanager
-    async def limit_download_wait(
-        self, stall_seconds: float, extra_seconds: float
-    ) -> AsyncIterator[None]:
-        """Raise `TimeoutError` after `stall_seconds + extra_seconds`, unless the body is queued.
-
-        It counts as queued while another download has received bytes within `stall_seconds`, and
-        no node is silent. To abandon it would make the gateway repeat its other deliveries too.
-        """
-        loop = asyncio.get_running_loop()
-        deadline = loop.time() + _QUEUED_STALL_FACTOR * stall_seconds
-        watcher: asyncio.Task[None] | None = None
-
-        async def expire_unless_queued() -> None:
-            while loop.time() < min(deadline, self._download_progress_at + stall_seconds):
-                await self._refresh_health()
-                if not self._do_all_nodes_answer:
-                    break
-                await asyncio.sleep(_HEALTH_INTERVAL_SECONDS)
-            timeout.reschedule(loop.time())
-
-        def start_watcher() -> None:
-            nonlocal watcher
-            watcher = loop.create_task(expire_unless_queued())
-
-        async with asyncio.timeout(None) as timeout:
-            timer = loop.call_later(stall_seconds + extra_seconds, start_watcher)
-            try:
-                yield
-            finally:
-                timer.cancel()
-                if watcher is not None:
-                    watcher.cancel()
-
-    async def _refresh_health(self) -> None:
-        """Concurrent requests share each health check."""
-        async with self._lock:
-            if asyncio.get_running_loop().time() >= self._next_check_at:
-                await self._check_health()
-
     async def _wait_for_silent_node(self, delay_seconds: float) -> None:
+        """Concurrent requests share each health check."""
         await asyncio.sleep(delay_seconds)
         while True:
-            await self._refresh_health()
+            async with self._lock:
+                if asyncio.get_running_loop().time() >= self._next_check_at:
+                    await self._check_health()
             if self._has_silent_node:
                 return
             if not self._has_unanswered_check:
@@ -122,7 +78,6 @@ class Balancer:
     async def _check_health(self) -> None:
         """If no node answers, or the member has only one, a copy would merely add to the load."""
         interval_seconds, self._has_silent_node = _HEALTH_INTERVAL_SECONDS, False
-        self._do_all_nodes_answer = False
         try:
             async with asyncio.timeout(_HEALTH_TIMEOUT_SECONDS):
                 health = await self._get_health()
@@ -137,6 +92,5 @@ class Balancer:
                 interval_seconds = _SINGLE_NODE_INTERVAL_SECONDS
             else:
                 self._has_silent_node = bool(own.suspected_nodes) or self._has_unanswered_check
-            self._do_all_nodes_answer = not self._has_silent_node
         self._has_unanswered_check = False
         self._next_check_at = asyncio.get_running_loop().time() + interval_seconds

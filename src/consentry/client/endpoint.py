@@ -56,13 +56,13 @@ class Endpoint:
         self._responded_at = float("-inf")
         self._silence_peak = DecayingPeak()
         self._probe: asyncio.Task[None] | None = None
-        self.balancer: Balancer | None = None
+        self._balancer: Balancer | None = None
 
     def assume_load_balancer(self, member: str) -> None:
         """Hedge each request at this URL, which may lead to any node of `member`."""
         query = {"probe_member": "true"}  # A node of 0.6.0 refuses it, and so gets no copy.
         get_health = partial(self._send, "GET", "/v1/health", NodeHealth, query=query)
-        self.balancer = Balancer(member, get_health)
+        self._balancer = Balancer(member, get_health)
 
     async def request(
         self,
@@ -95,9 +95,9 @@ class Endpoint:
                 headers=headers,
             )
 
-        if self.balancer is None:
+        if self._balancer is None:
             return await send_copy()
-        return await self.balancer.send_request(send_copy, len(content) if media_type else 0)
+        return await self._balancer.send_request(send_copy, len(content) if media_type else 0)
 
     async def _send(
         self, method: str, path: str, response_type: type[ResponseT], **options: Any

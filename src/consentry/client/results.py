@@ -4,7 +4,7 @@ import asyncio
 import math
 import secrets
 from collections.abc import AsyncGenerator
-from contextlib import AbstractAsyncContextManager, aclosing, nullcontext
+from contextlib import aclosing
 from typing import TYPE_CHECKING
 
 import aiohttp
@@ -45,21 +45,19 @@ class _Download:
 
         Returns None if bytes have arrived without a valid lease. Reading must continue, since the
         renewal may be queued behind them. The gateway pauses, so only bytes in transit accumulate.
-        Raises `TimeoutError` if nothing arrives for `stall_seconds`, unless it is only queued.
+        Raises `TimeoutError` if nothing arrives for `stall_seconds`.
         """
         while self._response is None or self._lease is None:
             wait_seconds = min(deadline.get_wait_seconds(), stall_seconds or math.inf)
-            async with self._limit_wait(stall_seconds, wait_seconds):
+            async with asyncio.timeout(stall_seconds and stall_seconds + wait_seconds):
                 await self._open(wait_seconds, deadline)
         content, lease = self._response.content, self._lease
 
         async def receive_chunk() -> None:
             with self.endpoint.translate_errors():
                 self._unaccepted_chunks.append(await content.readany())
-            if (balancer := self.endpoint.balancer) is not None:
-                balancer.record_download_progress()
 
-        async with self._limit_wait(stall_seconds, 0.0):
+        async with asyncio.timeout(stall_seconds):
             if not self._unaccepted_chunks:
                 await receive_chunk()
             elif self.is_complete:
@@ -70,13 +68,6 @@ class _Download:
             return None
         chunks, self._unaccepted_chunks = self._unaccepted_chunks, []
         return b"".join(chunks)
-
-    def _limit_wait(
-        self, stall_seconds: float | None, extra_seconds: float
-    ) -> AbstractAsyncContextManager[None]:
-        if stall_seconds is None or self.endpoint.balancer is None:
-            return nullcontext()
-        return self.endpoint.balancer.limit_download_wait(stall_seconds, extra_seconds)
 
     async def _open(self, wait_seconds: float, deadline: Deadline) -> None:
         self._fetch_id = secrets.token_hex(16)
