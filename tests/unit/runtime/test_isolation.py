@@ -86,4 +86,5 @@ def test_node_with_three_silent_witnesses_and_an_answering_peer_is_not_isolated(
 
 
 def test_witnesses_that_stay_silent_shorten_the_timeout_only_briefly(monkeypatch):
-    assert measure_detection_seconds(monkeypatch, math.inf, 5.0) == math.inf
+    """A pause from 5.05 s covers two checks, which an isolation requires."""
+    assert measure_detection_seconds(monkeypatch, math.inf, 5.05) == math.inf
