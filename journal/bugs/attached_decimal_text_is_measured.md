@@ -9,4 +9,6 @@
   Returned JSON stays allowed, since 47.50 is the same number. The first version refused `json_group_array`, which concatenates JSON texts and casts them back.
   If a query needs the text of an attached run's decimal, the gateway plans that run's contract, and refuses if it returned a frame's fraction unchanged, also through further runs.
   That refuses the run's other decimals too, and `->>` of another field of the same JSON value. A member that only received the run has neither its contract nor the file, and gets the text of the value that it received.
+- **Still open:** If a run returns `to_json(score)`, a contract that attaches it gets the text `'47.50'`, as in 0.6.0. The guard traces only attached number columns.
+  Tracing attached JSON columns too would refuse `->>` of any field of a frame's JSON column, so it was not built. The integration tests have an expected failure.
 - **Test:** `tests/unit/planner/test_frame_spelling.py`, and the tests of decimal text in `tests/integration/api/test_known_issues.py`.

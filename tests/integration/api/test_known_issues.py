@@ -240,3 +240,19 @@ def test_text_of_a_csv_decimal_is_refused_through_attached_runs(analyst, tmp_pat
             submit_query("'EUR ' || total", run)
     run, _ = submit_query("total * 2", run)
     assert submit_query("'EUR ' || total", run)[1] == [{"total": "EUR 3.00"}]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A JSON column is not traced")
+def test_json_of_an_attached_run_keeps_a_csv_decimals_spelling_or_is_refused(analyst, tmp_path):
+    (path := tmp_path / "totals.csv").write_text("total\n47.5\n")
+    sql = "SELECT DISTINCT to_json(total) AS item FROM attached.s, bank_02.payments"
+    run = analyst.submit(create_contract(sql), attachments={"s": path})
+    run.fetch_result(TIMEOUT_SECONDS)
+    sql = "SELECT DISTINCT item::VARCHAR = '47.5' AS is_equal FROM attached.s, bank_02.payments"
+    try:
+        run = analyst.submit(create_contract(sql), attachments={"s": run})
+    except consentry.InvalidContractError as error:
+        if "source's spelling" not in str(error):
+            raise
+    else:
+        assert run.fetch_result(TIMEOUT_SECONDS).to_pylist() == [{"is_equal": True}]
