@@ -10,17 +10,11 @@ from consentry.consent.resources.data import BlobResources
 from consentry.ir.plan import ATTACHED_SCHEMA, Column, TableSchema
 from consentry.model.conversion import suggest_name
 from consentry.model.documents import reraise_as
-from consentry.model.errors import (
-    ConsentryError,
-    InvalidContractError,
-    NotFoundError,
-    UnavailableError,
-)
+from consentry.model.errors import InvalidContractError, NotFoundError
 from consentry.model.identity import User
 from consentry.protocol.attaching import find_widened_term
 from consentry.protocol.issuing import ORIGIN_COUNT_MAX
 from consentry.runs.delivery import Deliveries
-from consentry.runs.fetch import Fetch
 from consentry.runs.frames import FrameStore
 from consentry.runtime.tasks import gather_or_cancel
 from consentry.wire.attachments import (
@@ -58,46 +52,34 @@ class AttachmentResolver:
         self._deliveries = deliveries
         self._frames = FrameStore(resources)
 
-    @asynccontextmanager
-    async def open_attachments(
+    async def resolve_attachments(
         self, user: User, draft: ContractDraft
-    ) -> AsyncIterator[list[ResolvedAttachment]]:
-        """P2: the block's result or error can name an attached run's columns.
-
-        So the permits of each schema last until the block ends, and a stop discards its outcome.
-        """
+    ) -> list[ResolvedAttachment]:
         items = sorted((name.lower(), item) for name, item in draft.attachments.items())
-        fetches: list[Fetch] = []
+        return await gather_or_cancel(self._resolve_attachment(user, *item) for item in items)
 
-        async def check_fetches() -> None:
-            if any(fetch.is_closed for fetch in fetches):
-                run_ids = [item.run_id for _, item in items if item.run_id is not None]
-                await self._deliveries.confirm_schemas(user, run_ids)
-                raise UnavailableError("the delivery of an attached run's schema was stopped")
+    @asynccontextmanager
+    async def guard_schemas(self, user: User, draft: ContractDraft) -> AsyncIterator[None]:
+        """P2: discard the block's result or error if an attached run has been revoked meanwhile.
 
+        Either can name the run's columns, and the permit of `resolve_attachments` has ended.
+        """
+        run_ids = [item.run_id for item in draft.attachments.values() if item.run_id is not None]
         try:
-            yield await gather_or_cancel(
-                self._resolve_attachment(user, name, item, fetches) for name, item in items
-            )
-        except ConsentryError:
-            await check_fetches()
+            yield
+        except InvalidContractError:
+            if run_ids:
+                await self._deliveries.confirm_schemas(user, run_ids)
             raise
-        else:
-            await check_fetches()
-        finally:
-            for fetch in fetches:
-                fetch.close()
+        if run_ids:
+            await self._deliveries.confirm_schemas(user, run_ids)
 
     async def _resolve_attachment(
-        self, user: User, name: str, draft: AttachmentDraft, fetches: list[Fetch]
+        self, user: User, name: str, draft: AttachmentDraft
     ) -> ResolvedAttachment:
-        """Add the open fetch of a run's schema to `fetches`."""
         if draft.run_id is not None:
             try:
-                fetches.append(
-                    fetch := await self._deliveries.open_schema_fetch(user, draft.run_id)
-                )
-                return await self._resolve_run(name, draft.run_id, fetch)
+                return await self._resolve_run(user, name, draft.run_id)
             except NotFoundError as error:
                 raise InvalidContractError(f"attachments.{name}: {error}") from None
         now = self._resources.environment.get_time()
@@ -124,9 +106,9 @@ class AttachmentResolver:
             renewed.append(item)
         return renewed
 
-    async def _resolve_run(self, name: str, run_id: str, fetch: Fetch) -> ResolvedAttachment:
+    async def _resolve_run(self, user: User, name: str, run_id: str) -> ResolvedAttachment:
         """A function chooses its result's columns, so only a delivery may disclose them."""
-        result, message = fetch.result, await fetch.read_chunk()
+        result, message = await self._deliveries.fetch_schema(user, run_id)
         if (terms := result.terms) is None:
             raise InvalidContractError(
                 f"attachments.{name}: a release before 0.6.0 computed the result; run it again"

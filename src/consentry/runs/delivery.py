@@ -25,6 +25,7 @@ from consentry.runs.result_checkpoints import ResultCheckpoints
 from consentry.runtime.tasks import wait_for_first
 from consentry.transport.interface import Peer
 from consentry.wire.contract import is_recipient
+from consentry.wire.runs import ResultReference
 from consentry.wire.views import RunStatus
 
 _RECEIPT_PREFIX = "receipt/"
@@ -131,15 +132,19 @@ class Deliveries:
             raise
         return fetch
 
-    async def open_schema_fetch(self, user: User, run_id: str) -> Fetch:
-        """Return a fetch without rows, whose only chunk is the Arrow schema of the run's result."""
+    async def fetch_schema(self, user: User, run_id: str) -> tuple[ResultReference, bytes]:
+        """Return the run's result and its Arrow schema, by a delivery without rows."""
         # This node may lack the outcome, and the submission's refusal would be final.
         await self._coordinator.get_report(run_id, user.name, 0.0)
         fetch_id = self._resources.environment.create_id()
-        return await self.open_fetch(user, run_id, fetch_id, lambda: None, is_schema_only=True)
+        fetch = await self.open_fetch(user, run_id, fetch_id, lambda: None, is_schema_only=True)
+        try:
+            return fetch.result, await fetch.read_chunk()
+        finally:
+            fetch.close()
 
     async def confirm_schemas(self, user: User, run_ids: Sequence[str]) -> None:
-        """Raise if an approver of `run_ids` refuses or does not answer."""
+        """Raise if an approver of `run_ids` refuses or does not answer, after `fetch_schema`."""
         reports = [await self._coordinator.get_report(item, user.name, 0.0) for item in run_ids]
         await confirm_approvals(self._resources, reports)
 

@@ -3,7 +3,6 @@
 import asyncio
 import re
 from collections.abc import Sequence
-from contextlib import AsyncExitStack
 from functools import partial
 
 from msgspec import structs
@@ -93,28 +92,24 @@ class Drafter:
     def _handle_prestart(self, peer: Peer, request: PrestartForkServer) -> None:
         self._resources.engine.prestart_fork_server()
 
-    async def create_contract(self, user: User, draft: ContractDraft) -> SignedContract:
-        async with AsyncExitStack() as stack:
-            return await self.open_contract(user, draft, stack)
-
-    async def open_contract(
-        self, user: User, draft: ContractDraft, stack: AsyncExitStack, *, is_preview: bool = False
+    async def create_contract(
+        self, user: User, draft: ContractDraft, *, is_preview: bool = False
     ) -> SignedContract:
-        """Enter `open_attachments` on `stack`. A preview renews no frame, so never propose it."""
+        """A preview renews no frame, so it must not be proposed."""
         with attribute_work(f"{self._resources.member}/{user.name}"):
             self._check_members(draft)
             if any(item.run_id is not None for item in draft.attachments.values()):
                 await self._require_catalogs_before_delivery(draft)
             # P2: an attached run's schema is a delivery, so no other request may reuse it.
-            attachments = self.attachments.open_attachments(user, draft)
-            attached = await stack.enter_async_context(attachments)
-            entry = await self._create_contract(user, draft, attached, is_preview)
-            unreviewed = await preview_unreviewed_conditions(self._resources, entry)
-            if unreviewed == Conditions():
-                return entry
-            # As the contract's conditions, they need an officer of each owner that lacks them.
-            draft = replace(draft, conditions=draft.conditions.merge(unreviewed))
-            return await self._create_contract(user, draft, attached, is_preview)
+            attached = await self.attachments.resolve_attachments(user, draft)
+            async with self.attachments.guard_schemas(user, draft):
+                entry = await self._create_contract(user, draft, attached, is_preview)
+                unreviewed = await preview_unreviewed_conditions(self._resources, entry)
+                if unreviewed == Conditions():
+                    return entry
+                # As the contract's conditions, they need an officer of each owner that lacks them.
+                draft = replace(draft, conditions=draft.conditions.merge(unreviewed))
+                return await self._create_contract(user, draft, attached, is_preview)
 
     async def _require_catalogs_before_delivery(self, draft: ContractDraft) -> None:
         """Raise `UnavailableError` now, since each retry would repeat the attached deliveries."""

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Mapping, Sequence
-from contextlib import AsyncExitStack, suppress
+from contextlib import suppress
 from functools import partial
 from typing import Any
 
@@ -73,8 +73,8 @@ class Gateway:
 
     async def explain(self, user: User, draft: ContractDraft) -> Explanation:
         user.require_role("analyst", "officer")
-        async with AsyncExitStack() as stack:
-            entry = await self._drafter.open_contract(user, draft, stack, is_preview=True)
+        entry = await self._drafter.create_contract(user, draft, is_preview=True)
+        async with self._drafter.attachments.guard_schemas(user, draft):
             plan, _ = await self._contracts.plans.plan_draft(entry.contract.computation)
             return await explain_contract(self._resources, entry, plan)
 

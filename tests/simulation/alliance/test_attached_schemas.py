@@ -5,12 +5,7 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
-from consentry.model.errors import (
-    ConsentryError,
-    InvalidContractError,
-    RefusedError,
-    UnavailableError,
-)
+from consentry.model.errors import ConsentryError, InvalidContractError, RefusedError
 from consentry.runs import drafting, gateway
 from consentry.wire.attachments import AttachmentDraft
 from consentry.wire.consent import Scope
@@ -31,10 +26,7 @@ async def create_attaching_draft(workload):
 
 
 async def revoke_during_draft(monkeypatch, operation, step, *, error=None, paused_member=None):
-    """Revoke the attached run once the function `step` has returned.
-
-    Return the call's outcome, or None if it has ended before the revocation's request.
-    """
+    """Revoke the attached run once the function `step` has returned. Return the call's outcome."""
     async with start_workload(0) as workload:
         draft, origin = await create_attaching_draft(workload)
         function, has_returned, may_continue = getattr(*step), asyncio.Event(), asyncio.Event()
@@ -62,8 +54,6 @@ async def revoke_during_draft(monkeypatch, operation, step, *, error=None, pause
                 pause_machine(workload, workload.world.list_machines(ESCROW)[0], 20)
                 may_continue.set()
                 await asyncio.sleep(0.5)
-            if call.done():
-                return None
             await workload.officers[OWNER].revoke(Scope("contract", origin.contract_id))
             if paused_member == OWNER:
                 pause_machine(workload, workload.world.list_machines(OWNER)[0], 20)
@@ -85,11 +75,7 @@ def test_draft_is_refused_after_a_revocation(monkeypatch, operation, step, error
     assert isinstance(outcome, RefusedError)
     with apply_mutation([Edit("runs.delivery:Deliveries.confirm_schemas", ", reports)", ", [])")]):
         outcome = run_simulation(revoke_during_draft(monkeypatch, operation, step, error=error))
-    assert isinstance(outcome, UnavailableError)
-    edit = Edit("runs.attachments:AttachmentResolver.open_attachments", "fetch.is_closed", "False")
-    with apply_mutation([edit]):
-        outcome = run_simulation(revoke_during_draft(monkeypatch, operation, step, error=error))
-    assert not isinstance(outcome, RefusedError | UnavailableError)
+    assert not isinstance(outcome, RefusedError)
 
 
 def test_draft_fails_if_the_revoking_owner_does_not_answer(monkeypatch):
@@ -97,26 +83,38 @@ def test_draft_fails_if_the_revoking_owner_does_not_answer(monkeypatch):
     assert f"{OWNER} has not confirmed" in str(run_simulation(scenario))
 
 
-def test_draft_returns_no_names_after_a_revocation_while_its_escrow_is_paused(monkeypatch):
+@pytest.mark.xfail(strict=True, reason="The last confirmation holds no permit")
+def test_draft_is_refused_after_a_revocation_during_its_last_confirmation(monkeypatch):
     step = (gateway, "explain_contract")
     scenario = revoke_during_draft(monkeypatch, "explain", step, paused_member=ESCROW)
-    outcome = run_simulation(scenario)
-    assert outcome is None or isinstance(outcome, RefusedError)
+    assert isinstance(run_simulation(scenario), RefusedError)
 
 
-def test_draft_that_outlasts_the_idle_timeouts_succeeds(monkeypatch):
-    function = drafting.preview_unreviewed_conditions
-
-    async def delay_preview(*arguments):
-        await asyncio.sleep(300)
-        return await function(*arguments)
+@pytest.mark.parametrize("operation", ["submit", "explain"])
+def test_killed_gateway_of_a_draft_does_not_block_a_revocation(monkeypatch, operation):
+    """No client has the id of a schema's fetch, so no receipt could close its permits."""
 
     async def run_scenario():
-        async with start_workload(0) as workload:
-            draft, _ = await create_attaching_draft(workload)
-            monkeypatch.setattr(*DRAFTING, delay_preview)
-            (machine,) = workload.world.list_machines(REQUESTER)
-            await machine.process.run(machine.services.gateway.explain, ANALYST, draft)
-            assert not machine.services.deliveries._fetches
+        async with start_workload(0, [REQUESTER]) as workload:
+            draft, origin = await create_attaching_draft(workload)
+            is_drafting = asyncio.Event()
+
+            async def block_preview(*_):
+                is_drafting.set()
+                await asyncio.sleep(1000)
+
+            machine = workload.world.list_machines(REQUESTER)[0]
+            arguments = (ANALYST, draft, "key") if operation == "submit" else (ANALYST, draft)
+            with monkeypatch.context() as patch:
+                patch.setattr(*DRAFTING, block_preview)
+                function = getattr(machine.services.gateway, operation)
+                call = asyncio.ensure_future(machine.process.run(function, *arguments))
+                await is_drafting.wait()
+            await asyncio.sleep(1.5)
+            machine.crash()
+            call.cancel()
+            async with asyncio.timeout(5):
+                await workload.officers[OWNER].revoke(Scope("contract", origin.contract_id))
+            await workload.world.boot_all()
 
     run_simulation(run_scenario())

@@ -137,7 +137,7 @@ def test_owner_reviews_the_conditions_of_another_recipient(monkeypatch):
     monkeypatch.setattr(Analyst, "_check_refusal", mock.Mock())  # The first mutation causes one
     scenario = release_under_a_recipients_row_limit
     assert run_simulation(scenario()) == ("pending", False)
-    preview = Edit("runs.drafting:Drafter.open_contract", "unreviewed == Conditions()", "True")
+    preview = Edit("runs.drafting:Drafter.create_contract", "unreviewed == Conditions()", "True")
     with apply_mutation([preview]):
         assert run_simulation(scenario()) == ("approved", False)
     with apply_mutation([Edit("protocol.constraints:list_observers", "*recipients", "")]):

@@ -183,6 +183,6 @@ def test_node_that_has_missed_an_eviction_delivers_nothing(monkeypatch):
             )
             assert status.current_state == "result_evicted"
             with pytest.raises(RefusedError, match="evicted"):
-                await gateway.process.run(gateway.services.deliveries.open_schema_fetch, *arguments)
+                await gateway.process.run(gateway.services.deliveries.fetch_schema, *arguments)
 
     run_simulation(run_scenario())

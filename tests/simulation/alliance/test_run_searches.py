@@ -163,9 +163,7 @@ def test_run_stays_listed_after_the_requesters_policy_ends_its_approval():
                 await call_any_node(
                     workload.world,
                     REQUESTER,
-                    lambda machine: machine.services.deliveries.open_schema_fetch(
-                        ANALYST, run_ids[0]
-                    ),
+                    lambda machine: machine.services.deliveries.fetch_schema(ANALYST, run_ids[0]),
                     4,
                 )
             assert await list_run_ids(workload, RECIPIENT, 100, "") == run_ids

@@ -121,7 +121,7 @@ async def reject_user_of_attached_run(depth):
         await apply_policy(world, OWNERS[0], 1, rules=[rule | {"action": "reject"}, RULE])
         assert await list_states() == {"policy_violation"}
         try:
-            await call_gateway(lambda: services.deliveries.open_schema_fetch(ANALYST, run_ids[-1]))
+            await call_gateway(lambda: services.deliveries.fetch_schema(ANALYST, run_ids[-1]))
         except RefusedError:
             return False
         return True
