@@ -145,6 +145,18 @@ def test_purge_waits_for_a_slow_escrow_and_sends_each_request_once():
     run_simulation(run_scenario())
 
 
+def test_purge_waits_for_a_slow_escrow_with_a_silent_minority():
+    async def run_scenario():
+        async with start_workload(0, [ESCROW]) as workload:
+            await workload.run_analysis(workload.create_draft())
+            delay_handlers(workload.world, 1.5 * DEFAULT_TIMEOUT_SECONDS)
+            workload.world.list_machines(ESCROW)[0].pause()
+            change, _ = await complete_purge(workload)
+            assert change.pending_escrows == ()
+
+    run_simulation(run_scenario())
+
+
 def test_purge_waits_for_a_slow_acknowledgment():
     async def run_scenario():
         async with start_workload(0, [OWNERS[0]]) as workload:
@@ -158,7 +170,8 @@ def test_purge_waits_for_a_slow_acknowledgment():
 
 
 @pytest.mark.parametrize("fault", ["pause", "crash"])
-def test_purge_reports_a_silent_escrow_without_the_timeout_for_slow_ones(fault):
+@pytest.mark.parametrize("live_node_count", [0, 1])
+def test_purge_reports_a_silent_escrow_without_the_timeout_for_slow_ones(fault, live_node_count):
     async def run_scenario():
         async with start_workload(0, [ESCROW]) as workload:
             await workload.run_analysis(workload.create_draft())
@@ -166,7 +179,7 @@ def test_purge_reports_a_silent_escrow_without_the_timeout_for_slow_ones(fault):
             purge = workload.start(complete_purge(workload))
             await asyncio.sleep(1)
             machines = workload.world.list_machines(ESCROW)
-            for machine in machines:
+            for machine in machines[live_node_count:]:
                 getattr(machine, fault)()
             change, seconds = await purge
             assert change.pending_escrows == (ESCROW,)

@@ -31,7 +31,9 @@ async def wait_for_silent_peer(
         if (member := peer.partition("/")[0]) not in roster:
             return True
         nodes = [node for node in roster.get_member(member).node_ids if peer in (member, str(node))]
-        return not nodes or transport.are_unreachable(nodes) or all(map(transport.is_silent, nodes))
+        # A member cannot serve the request without a majority, even if some nodes answer pings.
+        has_majority = sum(not transport.is_silent(node) for node in nodes) > len(nodes) // 2
+        return not has_majority or transport.are_unreachable(nodes)
 
     with suppress(TimeoutError):
         async with asyncio.timeout(SLOW_PEER_TIMEOUT_SECONDS):
