@@ -87,6 +87,8 @@ def _is_within_bounds(
         pairs = zip(bounds, chunks, strict=True)
         return pyarrow.array([item for item, chunk in pairs for _ in chunk], pyarrow.string())
 
+    if pyarrow.types.is_null(chunks[0].type):  # It has no values, and DuckDB cannot cast to it.
+        return all(bound is None for bound in (*lows, *highs))
     columns = [pyarrow.chunked_array(chunks), repeat_bounds(lows), repeat_bounds(highs)]
     try:
         connection.register("chunks", pyarrow.table(columns, ["v", "low", "high"]).combine_chunks())

@@ -15,7 +15,7 @@ from sqlalchemy.sql import operators
 from sqlalchemy.sql.expression import BindParameter, ColumnClause, TableClause
 
 from consentry.contracts.parameters import PARAMETER_COUNT_MAX, PARAMETER_NAME
-from consentry.dbapi import arithmetic, floats, values
+from consentry.dbapi import arithmetic, floats, uuids, values
 from consentry.dbapi.arithmetic import get_storage_type
 from consentry.model.documents import VALUE_COUNT_MAX
 from consentry.model.sql import quote_literal
@@ -25,6 +25,7 @@ _ITEM_PARAMETER_COUNT_MAX = 32
 _ITEM_SUFFIX = "_99_99"  # The longest that SQLAlchemy appends to the name of such a list
 _RESERVED_VALUE_COUNT = 2000  # Of a contract's values, for its other fields and parameters
 _INLINE_DIVISION_COUNT_MAX = 3  # Each `//` in a safe form repeats its dividend once.
+_WIDE_PRECISION = 19  # DuckDB multiplies narrower decimals in 64 bits.
 _DECIMAL_PATTERN = re.compile(r"DECIMAL\((\d+),(\d+)\)")
 _TYPES: dict[str, types.TypeEngine[Any]] = {
     "BOOLEAN": types.BOOLEAN(),
@@ -118,6 +119,7 @@ class Compiler(base.PGCompiler):
     def visit_binary(self, binary: Any, *arguments: Any, **options: Any) -> Any:
         if not self.dialect.supports_statement_cache:
             binary = values.merge_list_items(binary)
+        binary = uuids.cast_operand(binary)
         if isinstance(binary.right, BindParameter) and binary.right.expanding:
             self._operands[binary.right.key] = binary.left
             self._record_catalog_types(binary.right.key, floats.list_catalog_types(binary.left))
@@ -208,7 +210,8 @@ class Compiler(base.PGCompiler):
         )
         catalog_type = self._catalog_types.get(parameter.key, [None])[0]
         converted = floats.adapt_items(processed, catalog_type)
-        if isinstance(operand_type, types.String) and catalog_type != "VARCHAR":
+        has_text = any(isinstance(item, str) for item in converted)
+        if has_text and isinstance(operand_type, types.String) and catalog_type != "VARCHAR":
             operand_type = types.NullType()  # A model may declare a BIGINT or a DATE as String.
         is_short = len(items) <= _ITEM_PARAMETER_COUNT_MAX
         # Only a literal or a parameter of its own takes the type of an operand that SQLAlchemy does
@@ -300,8 +303,10 @@ class Compiler(base.PGCompiler):
         if not arithmetic.is_unscaled_cast(cast):
             return super().visit_cast(cast, **options)  # type: ignore[no-untyped-call]
         sql = f"({self.process(cast.clause, **options)})"
-        if _DECIMAL_PATTERN.fullmatch(floats.get_catalog_type(cast.clause) or ""):
-            return sql  # Unlike a conversion, it is a safe form.
+        if match := _DECIMAL_PATTERN.fullmatch(floats.get_catalog_type(cast.clause) or ""):
+            # Both are safe forms. The sum's type has the actual scale, which may have changed.
+            prototype = f"{sql} + CAST(0 AS DECIMAL({_WIDE_PRECISION}, 0))"
+            return sql if int(match[1]) >= _WIDE_PRECISION else f"cast_to_type({sql}, {prototype})"
         is_rounded = options.get("rounded_operand") is cast
         factor_count = max(sum(map(arithmetic.is_unscaled_cast, factors)), 1)
         return arithmetic.format_numeric_cast(

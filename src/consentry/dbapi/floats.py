@@ -59,6 +59,8 @@ def get_catalog_type(operand: Any) -> str | None:
 
 def list_catalog_types(operand: Any) -> list[str | None]:
     """Return the `get_catalog_type` of each field of a tuple, or of a scalar `operand`."""
+    if isinstance(operand, ColumnClause) and isinstance(operand.type, types.String):
+        return [get_catalog_type(operand)]  # A model may declare a FLOAT as String.
     return [
         get_catalog_type(item)
         or (None if any(map(_may_be_float, visitors.iterate(item))) else _NON_FLOAT_TYPE)

@@ -685,3 +685,69 @@ def test_cast_to_numeric_needs_no_floor_division_operator(connection, columns, m
     """SQLAlchemy 1.4 has none."""
     monkeypatch.delattr(sqlalchemy.sql.operators, "floordiv", raising=False)
     assert "DECIMAL" in str(cast(columns.score, Numeric).compile(connection))
+
+
+@pytest.mark.parametrize("declared_type", [sqlalchemy.String, sqlalchemy.Uuid, sqlalchemy.UUID])
+def test_uuid_matches_each_spelling(connection, columns, declared_type):
+    text = cast(columns.payment_id, sqlalchemy.String)
+    for source in (columns.payment_id, text, func.upper(text), func.replace(text, "-", "")):
+        operand, value = sqlalchemy.type_coerce(source, declared_type), uuid.UUID(UUIDS[1])
+        conditions = [operand == value, operand.in_([value]), operand.in_([value] * 300)]
+        rows = connection.execute(select(*conditions, operand != value).order_by(columns.id))
+        assert rows.all() == [(index == 1,) * 3 + (index != 1,) for index in range(3)]
+
+
+def test_uuid_has_hyphens_unless_it_is_not_native(connection, columns):
+    value = uuid.UUID(UUIDS[1])
+    condition = sqlalchemy.text("CAST(payment_id AS VARCHAR) = :key").bindparams(key=value)
+    assert select_ids(connection, columns, condition) == [1]
+    parameter = sqlalchemy.literal(value, sqlalchemy.Uuid(native_uuid=False))
+    assert connection.scalar(select(func.concat(parameter), columns.id)) == value.hex
+
+
+def test_cast_of_a_reflected_decimal_widens_it(connection, columns):
+    rate = cast(columns.rate, Numeric)
+    subquery = select(rate.label("rate"), columns.id).subquery().c
+    for operand, key in [(rate, columns.id), (subquery.rate, subquery.id)]:
+        statement = select(operand * Decimal("200000.00000000"), operand < "1000000000")
+        assert connection.execute(statement.where(key == 2)).one() == (-1500000, True)
+
+
+def test_long_list_of_dates_or_integers_matches_text(connection, columns):
+    days = [datetime.date(2026, 1, 3) + datetime.timedelta(index) for index in range(33)]
+    for source, items in [(columns.day, days), (columns.id, range(2, 35))]:
+        assert select_ids(connection, columns, cast(source, sqlalchemy.String).in_(items)) == [2]
+
+
+@pytest.mark.parametrize("repeat_count", [1, 300])
+def test_float_list_matches_a_float_that_is_declared_as_string(connection, columns, repeat_count):
+    weight, items = sqlalchemy.column("weight", sqlalchemy.String), [2.3] * repeat_count
+    assert select_ids(connection, columns, weight.in_(items)) == [1]
+    assert select_ids(connection, columns, weight.not_in(items)) == [0, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the expression is taken for text")
+def test_float_list_matches_an_expression_of_a_float_declared_as_string(connection, columns):
+    weight = sqlalchemy.column("weight", sqlalchemy.String)
+    assert select_ids(connection, columns, func.abs(weight).in_([2.3])) == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=sqlalchemy.exc.DBAPIError, reason="its text is no number")
+def test_cast_of_a_boolean_that_is_declared_as_numeric(connection, columns):
+    number = cast(sqlalchemy.column("flag", Numeric), Numeric)
+    assert connection.scalar(select(number).where(columns.id == 0)) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=sqlalchemy.exc.DBAPIError, reason="the SQL exceeds 256 KB")
+def test_four_nested_casts_to_numeric(connection, columns):
+    number = sqlalchemy.column("rate", Numeric)
+    for _ in range(4):
+        number = cast(number, Numeric) + 1
+    assert connection.scalar(select(number).where(columns.id == 1)) == Decimal("4.3")
+
+
+@pytest.mark.xfail(strict=True, raises=sqlalchemy.exc.ProgrammingError, reason="it is refused")
+def test_decimal_aggregate_is_rounded_by_a_parameter_under_a_group_size(url, columns):
+    engine = sqlalchemy.create_engine(url, connect_args={"conditions": {"min_group_size": 2}})
+    with engine.connect() as connection:
+        assert connection.scalar(select(func.round(func.sum(columns.rate), 2))) == Decimal("-7.2")

@@ -89,6 +89,18 @@ def test_upload_that_names_the_trusted_writer_is_verified(tmp_path):
         describe_part(str(path))
 
 
+@pytest.mark.parametrize("expression", ["NULL", "[NULL]", "[]", "{'a': NULL, 'b': 1}"])
+def test_upload_may_have_a_column_of_the_null_type(tmp_path, expression):
+    path = tmp_path / "part"
+    sql = f"SELECT {expression} AS note, unnest(['high', 'tiny']) AS risk"
+    duckdb.execute(f"COPY ({sql}) TO '{path}' (FORMAT parquet)")
+    assert describe_part(str(path)).row_count == 2
+    head, _, footer = path.read_bytes().partition(b"duckdb_schema")
+    path.write_bytes(head + b"duckdb_schema" + footer.replace(b"high", b"mild"))
+    with pytest.raises(InvalidRequestError, match=r"'risk'.*contradict the file's statistics"):
+        describe_part(str(path))
+
+
 @pytest.mark.parametrize("write_file", [write_arrow_10_file, write_half_float_file])
 def test_loaded_file_gets_statistics_that_scans_use(tmp_path, write_file):
     source = write_file(tmp_path / "source.parquet")

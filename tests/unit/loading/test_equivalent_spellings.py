@@ -100,6 +100,21 @@ def test_glob_ignores_a_link_to_a_matched_partition(tmp_path, pattern, link_name
         convert(f"{tmp_path}/{pattern}")
 
 
+@pytest.mark.parametrize("link_name", ["0-latest", "latest"])
+def test_glob_ignores_a_link_to_a_matched_link(tmp_path, link_name):
+    write_files(tmp_path, {"root/day=12/a.csv": "n\n1\n", "volume/day=13/a.csv": "n\n2\n"})
+    root = tmp_path / "root"
+    (root / "day=13").symlink_to(tmp_path / "volume/day=13")
+    (root / "13.csv").symlink_to(tmp_path / "volume/day=13/a.csv")
+    expected = {pattern: convert(f"{root}/{pattern}") for pattern in ("*/*.csv", "*.csv")}
+    (root / link_name).symlink_to("day=13")
+    (root / f"{link_name}.csv").symlink_to("13.csv")
+    assert {pattern: convert(f"{root}/{pattern}") for pattern in expected} == expected
+    (root / "day=14").symlink_to("day=13")
+    with pytest.raises(InvalidRequestError, match="the same file"):
+        convert(f"{root}/*/*.csv")
+
+
 @pytest.mark.parametrize("pattern", ["*/*.csv", "**/*.csv"])
 def test_glob_loads_a_linked_directory_once(tmp_path, pattern):
     write_files(tmp_path, {"2025/a.csv": "n\n1\n", "2026/a.csv": "n\n2\n"})
@@ -160,3 +175,10 @@ def test_delta_table_on_s3_may_have_encoded_names(tmp_path, s3_endpoint, name, h
 def test_complete_through_beyond_the_range_of_years_is_refused(time, time_zone):
     with pytest.raises(InvalidRequestError, match="outside the years"):
         convert_complete_through(time, time_zone)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidRequestError, reason="the spelling is not recognized")
+@pytest.mark.parametrize("value", ["2026-W3", "2026-1", "2026-Q1", "2026-01-13T10"])
+def test_partition_agrees_in_other_spellings_of_a_period(tmp_path, value):
+    content = {"day": [datetime(2026, 1, 13, 10, 5)]}
+    assert convert(write_files(tmp_path, {f"day={value}/a.parquet": content}))

@@ -82,6 +82,14 @@ def _list_aliases(file_system: AbstractFileSystem, root: str, names: Collection[
         for name in names
         if os.path.relpath(name, directory) == os.path.relpath(real_names[name], real_directory)
     }
+    # Of a file that only links reach, the direct name is the last one in a chain of links.
+    direct_files = {real_names[name] for name in direct_names}
+    targets = {
+        name: {item for item in _iter_link_targets(name) if real_names.get(item) == real_name}
+        for name, real_name in real_names.items()
+        if real_name not in direct_files
+    }
+    direct_names |= {item for items in targets.values() for item in items if not targets[item]}
     first_names: dict[str, str] = {}
     aliases = []
     for name in sorted(names, key=lambda name: name not in direct_names):
@@ -95,6 +103,13 @@ def _list_aliases(file_system: AbstractFileSystem, root: str, names: Collection[
             )
         aliases.append(name)
     return aliases
+
+
+def _iter_link_targets(name: str) -> Iterator[str]:
+    """Yield `name` with one of its links replaced by that link's target, for each link."""
+    path = Path(name)
+    for link in filter(Path.is_symlink, (path, *path.parents)):
+        yield os.path.normpath(link.parent / link.readlink() / path.relative_to(link))
 
 
 def _list_partitions(name: str) -> tuple[str, ...]:
