@@ -83,7 +83,10 @@ def test_bounds_leave_the_archive_of_the_previous_release(simulate, monkeypatch,
             machines[2].crash()
         for machine in machines[:2]:
             machine.process.run(machine.ledger.archiver.start)
-        await asyncio.sleep(60)
+        for _ in range(6000):  # The health note must last until the original files are deleted.
+            await asyncio.sleep(0.01)
+            if machines[1].ledger.archive.is_redacted:
+                assert not count_archived_bounds(machines[1])
         assert machines[1].ledger.archive.is_redacted == (fault != "node_is_down")
         await machines[2].restart()
         machines[2].process.run(machines[2].ledger.archiver.start)

@@ -126,6 +126,7 @@ class Archiver:
             manifest = decode(record.value, Manifest)
             self._needs_pruning |= not (manifest.last_catalog_key or manifest.replaced_keys)
             self._may_have_replaced_files |= not is_new_key
+            self._replication.has_replaced_files |= not is_new_key
             self._is_check_due.set()
         elif (
             record.topic == CATALOG_TOPIC
@@ -159,6 +160,7 @@ class Archiver:
             except ConsentryError:
                 self._may_have_replaced_files = True
                 raise
+            self._replication.has_replaced_files = self._may_have_replaced_files
         manifests = self._store.archive.manifests.values()
         if self._environment.node.index == 0 and not all(item.is_redacted for item in manifests):
             await self._replication.run_with_repair(self._redaction.replace_manifests)

@@ -63,6 +63,7 @@ class ArchiveReplication:
         # Until this is False, the loss of other nodes' disks may lose the last copy of a file.
         self.is_restoring = True
         self.restore_error: str | None = None  # Why a file that may exist was not restored
+        self.has_replaced_files = False  # From a manifest's replacement until their deletion
 
     def register_handlers(self) -> None:
         self._transport.register(StoreArchiveFile, self._handle_store)
@@ -70,8 +71,9 @@ class ArchiveReplication:
 
     @property
     def is_redacted(self) -> bool:
-        """Whether no manifest names a file in which release 0.6.0 may have stored column bounds."""
-        return all(manifest.is_redacted for manifest in self._reader.manifests.values())
+        """Whether no file remains in which release 0.6.0 may have stored column bounds."""
+        manifests = self._reader.manifests.values()
+        return not self.has_replaced_files and all(item.is_redacted for item in manifests)
 
     async def distribute_file(self, data: bytes) -> str:
         """Return the digest of `data` once every node has synced it."""
