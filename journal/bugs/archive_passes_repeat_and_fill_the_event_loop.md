@@ -13,7 +13,7 @@
   | Concurrent listings and deletions overran the cache of 24 decoded files | It has 128 | `test_repeated_lookups_in_many_files_read_each_file_once` |
 
 - **Measured:** On the ledgers of a finished run, seven banks listed all their runs at once. That took 291 CPU-seconds and up to 38 s with 24 files (one run), and 40 and 26 CPU-seconds and up to 5 s with 128.
-- **Cost:** In that test, the largest node had 266 and 251 instead of 155 MiB. An idle node frees the cache. A pass takes up to twice as long.
+- **Cost:** In that test, the largest node had 266 and 251 instead of 155 MiB. An idle node frees the cache [only after a write](idle_node_keeps_archive_cache.md). A pass takes up to twice as long.
 - **Wrong guess:** The first two fixes would suffice. The archiver still had 13% to 30%, by then mostly in index searches.
 - **Failed:** Pauses of three times a page, up to 0.5 s. Under overload, a node then finished no pass for 11 minutes, and three ledgers ended with 62,000 to 97,000 rows, against 17,000 after seven minutes of an earlier run.
 - **Rejected:** Skipping rows that are newer than every segment. A later version of an archived record would then stay visible for longer.
