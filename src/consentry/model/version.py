@@ -1,3 +1,3 @@
 """The release number, which the package metadata also reads."""
 
-VERSION = "0.7.0.dev1"
+VERSION = "0.7.0"
