@@ -9,8 +9,10 @@ On 0.6.0, the 20-minute run missed its delivery target, and the run with 200 sch
 | The same | 1ee4e093 | 10, shared with profilers and one test process | None: stopped after 7 minutes, as slow as the previous run | |
 | The same | With the first two archive fixes, and the purge's | The same | None: stopped after 11 minutes, overloaded | |
 | The same | With the [fixes below](#what-overloaded-ten-cores), but without the larger cache, and with longer archive pauses | 10, shared with profilers and tests at a low priority | None: **failed** after the 20 minutes, as below | |
+| The same | 02f21180 | 10 of its own, beside a busy disk | All valid, and every analysis ended. **Failed**: after 18 minutes, an erased node did not serve within 60 s, which stopped the load | 1,515 of 1,528: **failed** |
 | `--duration 600 --schedules 200 --rate 0.3 --wave 0 --banks 5` | e259c870 | 14, shared | All valid | 333 of 334: **failed**, by [one window](bugs/slow_approvals_put_windows_in_backlog.md) |
 | The same, with each run's timings logged, to find that cause | Before that fix | 12, shared | All valid | 367 of 367 |
+| The first of these again | 1ee4e093 | 20 | All valid | 440 of 440 |
 | `--upgrade-from c3416d7 --duration 180 --seed 71336` | c97f17ba | 7, saturated | All valid | 627 of 628: **failed** |
 | The same, on two commits | 36abff0e, 59097d83 | 16, idle | P2 invalid | All |
 | The same, to trace that | 855f920a | 12, shared | P2 invalid | 761 of 770: **failed** |
