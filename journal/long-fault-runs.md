@@ -49,14 +49,17 @@ The gain of each was not measured by itself. The median revocation of the half m
 |---|--:|--:|--:|--:|--:|--:|
 | 27cfa8be | 4.0 | 5.8 | 10.0 | 14.2 | 24.4 | Stopped |
 | Two archive fixes, and the purge's | 4.2 | 8.1 | 14.0 | 14.8 | Stopped | |
-| The last run | 7.4 | 5.5 | 4.2 | 2.7 | 3.3 | 3.3 |
+| With most fixes | 7.4 | 5.5 | 4.2 | 2.7 | 3.3 | 3.3 |
 
-The last run had no harness error during its 1,200 s of load. No revocation timed out, the slowest took 30 s, and no change of a table took over 33 s. Then it failed twice, and the checker never ran:
+The run with most fixes had no harness error during its 1,200 s of load. No revocation timed out, the slowest took 30 s, and no change of a table took over 33 s. Then it failed twice, and the checker never ran:
 
 - Two nodes that were erased at 1,183 s did not serve within 60 s. The load continued meanwhile, with a further wave. On idle cores, such a recovery takes 12 to 14 s and 13 CPU-seconds,
   with either cache: 40% in checkpoints, and 40% in storing the pulled records. The ledger had 82,000 rows, because pauses of up to 0.5 s had kept the archiver from finishing its passes.
-  They are now at most 50 ms. The deferred work may also have helped that run, and **whether such a node now recovers in time is not known.**
-- One bank's final listing of runs timed out after 30 s, while tests took another 1.2 cores. The larger cache addresses that. No fault run has been made with it, or with the shorter pauses.
+  They are now at most 50 ms. The deferred work may also have helped that run.
+- One bank's final listing of runs timed out after 30 s, while tests took another 1.2 cores. The larger cache addresses that.
+
+With both changes, 02f21180 ran 8,595 analyses, up to 740 at once. Its median revocation took 1.8 s, and the slowest 31 s. Every verdict was valid, including the three that had failed, and the alliance became idle by itself.
+But 13 analyses missed their 60 s, and an erased node again missed its own, after 1,107 s. So the run still fails on ten cores.
 
 ## One step at two escrows
 

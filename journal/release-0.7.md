@@ -123,7 +123,7 @@ The slowest small analyses:
 
 | Cause | Evidence |
 |---|---|
-| A fault | A failed node's attempts start again: 341 runs released rows twice, and all banks released 285 MB per analysis instead of 140. The slowest small run in stages released 593 MB, where its peers need about 100 |
+| A fault | A failed node's attempts start again: 341 runs released rows twice, and all banks released 285 MB per analysis instead of 140. The slowest small run in stages released 593 MB, where its peers need about 120 |
 | Waiting for others | While a site was away, every run with one of its five banks waited. The slowest small analyses spent 22 s on approvals, and then 45 s in their requester's run queue |
 | More work at one place | As without faults, the last large runs waited for the largest bank's links, which were 63% busy in the tail, while the other hosts were 61% idle |
 
