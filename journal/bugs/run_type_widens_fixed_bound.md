@@ -7,6 +7,7 @@
 - **Fix:** Besides the casts of a retyped parameter, it erases only those to an integer, a decimal of under 38 digits, or a timestamp.
   If the expression has a text parameter, or a literal that may be a number or time, it erases only those to an integer.
 - **Cost:** `amount BETWEEN $p AND 100` refuses a float for an integer default, and the reverse, an expected failure of `test_float_and_integer_run_beside_a_short_bound`. One more scan of each filter.
+  Text in any term of the filter, even a date constant, refuses a timestamp for a date and some larger numbers, as 0.6.0 does: the expected failure `test_retyped_value_runs_beside_unrelated_text`.
 - **Rejected:** Keeping only the casts of literals of over 15 digits. That misses a column as the bound, and the two further cases.
 - **Test:** `test_type_that_widens_a_fixed_bound_is_refused`
 - **Remains:** The flows omit the casts in a term that has the parameter: [a run without limits](../limits/fractional-factors.md).

@@ -3,7 +3,7 @@
 - **Found by:** a model-run test of the clients.
 - **Symptom:** With the default `[1000000001]`, a run with an id above 2^31 was refused as exceeding the flows. So was a timestamp for a date.
 - **Cause:** A value has the narrowest type that holds it. The plan's filter then has other casts, or its result other types, and containment compares text.
-- **Fix:** Such a child states the flows of its own types. Each approver accepts them only if they equal the parent's without casts and result types. A column's cast may change only among numbers or among times.
+- **Fix:** Such a child states the flows of its own types. Each approver accepts them only if they equal the parent's without casts and [the widths of integer results](retyped_result_hides_rounded_bound.md). A column's cast may change only among numbers or among times.
 - **Cost:** One more signature for such a run. An approver of release 0.6.0 still refuses it.
 - **Test:** `tests/unit/policy/test_retyped_flows.py`, `tests/integration/api/test_known_issues.py`
 - **Rejected:** The widest type for every run parameter: it changes result types, and release 0.6.0 refuses such values as not canonical.

@@ -1,7 +1,7 @@
 # An attached run's column names after a revocation
 
 A draft [confirms each attached run](../bugs/draft_returns_revoked_column_names.md) before it replies. That confirmation holds no permit, so if one member delays it, another's revocation
-can be acknowledged up to about 2 s before the names arrive. No row arrives. A submission that is already being recorded keeps the names too.
+can be acknowledged up to about 2 s before the names arrive, or earlier by as long as the gateway is paused (12 s tested). No row arrives. A submission that is already being recorded keeps the names too.
 
 ## The attempt: hold the schema's permits for the whole draft
 

@@ -6,7 +6,7 @@ A float converts the integers beside it, so that up to 512 values near 4e18 beco
 |---|---|---|
 | A float that is only a factor, under a rule that passes it or an adjacent value as a fraction | `card = $p * total` | It binds to the same casts as `sum(cents) > $ratio * count(*)`. Only the rows show whether an integer exceeds 2^53, and no approver reads rows |
 | A wide decimal column or computed value | `card * 1.0 = $p + (total - 1.0)` | It has the types of `sum(amount) * (1 + $p)`, since each sum of decimals has 38 digits |
-| A standing run with `run_parameters: {p: {}}` | `card = $p + 4000000000000000000` with 0.5 for the default 0 | Every party checks a run's values from the tokens, without a planner. The flows are the same for both types, also for `card <= least($p, 4000000000000000001)`, where no integer selects those cards. A run whose [flows differ by a cast to `DOUBLE`](../bugs/run_type_widens_fixed_bound.md) is refused |
+| A standing run with `run_parameters: {p: {}}` | `card = $p + 4000000000000000000` with 0.5 for the default 0 | Every party checks a run's values from the tokens, without a planner. The flows are the same for both types, also for `card <= least($p, 4000000000000000001)`, where no integer selects those cards. A run whose [flows differ by a cast to `DOUBLE`](../bugs/run_type_widens_fixed_bound.md) or [a result's type](../bugs/retyped_result_hides_rounded_bound.md) is refused |
 
 Integer `parameters` of a template, or any integer limit in `run_parameters`, refuse all three. Each is an expected failure, of
 `test_float_needs_a_review_only_if_it_may_round_an_integer` or `test_unlimited_value_keeps_a_kind_that_decides_the_precision`.

@@ -10,7 +10,6 @@ from sqlalchemy.engine import URL, Connection, default
 
 import consentry.dbapi
 from consentry.contracts.column_types import unite_types
-from consentry.dbapi import uuids
 from consentry.dbapi.compiler import Compiler, Preparer, TypeCompiler, parse_type
 from consentry.dbapi.errors import OperationalError, translate_errors
 from consentry.dbapi.floats import CATALOG_TYPE_KEY
@@ -28,7 +27,7 @@ class Dialect(default.DefaultDialect):
     type_compiler = TypeCompiler
     preparer = Preparer
     # Without a native type, SQLAlchemy sends a `timedelta` as a timestamp after 1970.
-    colspecs = {types.Interval: INTERVAL, **uuids.COLSPECS}  # noqa: RUF012
+    colspecs = {types.Interval: INTERVAL}  # noqa: RUF012
     default_schema_name = _ALLIANCE
     div_is_floordiv = False
     supports_native_boolean = supports_native_decimal = True

@@ -15,30 +15,20 @@ _OPERATORS = (
     *(operators.is_distinct_from, operators.is_not_distinct_from),
 )
 
-COLSPECS: dict[Any, Any] = {}
-
-if hasattr(types, "Uuid"):  # SQLAlchemy 1.4 lacks it.
-
-    class HyphenatedUuid(types.Uuid[Any]):
-        """`Uuid` omits the hyphens, which only `native_uuid=False` asks for."""
-
-        def bind_processor(self, dialect: Any) -> Any:
-            if not self.native_uuid:
-                return super().bind_processor(dialect)
-            return lambda value: None if value is None else str(value)
-
-    COLSPECS[types.Uuid] = HyphenatedUuid
-
 
 def cast_operand(binary: Any) -> Any:
-    """Return `binary` with its left operand cast to UUID, if its right one is a UUID parameter."""
-    if (
-        binary.operator not in _OPERATORS
-        or isinstance(binary.left, BindParameter)
-        or not isinstance(binary.right, BindParameter)
-        or not getattr(get_storage_type(binary.right.type), "native_uuid", False)
-    ):
+    """Return `binary` with one operand cast to UUID, if the other one is a UUID parameter."""
+    if binary.operator not in _OPERATORS:
         return binary
-    adapted = copy(binary)
-    adapted.left = cast(binary.left, types.Uuid())
-    return adapted
+    for name, other in (("left", binary.right), ("right", binary.left)):
+        operand = getattr(binary, name)
+        if (
+            isinstance(other, BindParameter)
+            and not isinstance(operand, BindParameter)
+            and getattr(get_storage_type(other.type), "native_uuid", False)
+            and (name == "left" or binary.operator not in (operators.in_op, operators.not_in_op))
+        ):
+            adapted = copy(binary)
+            setattr(adapted, name, cast(operand, types.Uuid()))
+            return adapted
+    return binary

@@ -29,7 +29,8 @@ def has_retyped_flows(parent: Contract, child: Contract) -> bool:
 
     A retyped parameter may have any cast. Any other operand may have another only if that keeps
     its value: a cast to DOUBLE rounds a fixed bound, and a text column that is cast to a number
-    matches more rows than the value names.
+    matches more rows than the value names. A result's type may differ only in an integer's width,
+    since the flows omit the casts of some terms, such as `card IN ($p, 4000000000000000001)`.
     """
     parent_types = dict(parent.computation.parameter_types)
     changes = {
@@ -37,6 +38,10 @@ def has_retyped_flows(parent: Contract, child: Contract) -> bool:
         for name, type_name in child.computation.parameter_types
         if type_name != parent_types.get(name)
     }
+    if any(
+        ("DOUBLE" in old) != ("DOUBLE" in new) and new != NULL_TYPE for old, new in changes.values()
+    ):
+        return False  # A float also rounds the operands of terms whose casts the flows omit.
     # A plan has NULL in place of such a parameter. Approved flows must show the parameter itself.
     null_names = {f"${name.lower()}" for name, types in changes.items() if types[1] == NULL_TYPE}
     keeps_families = all(
@@ -95,7 +100,11 @@ def _erase_types(
         for item in flows.fragments
     )
     queries = (
-        replace(item, columns=tuple(Column(column.name, "") for column in item.columns))
+        replace(item, columns=tuple(map(_erase_integer_width, item.columns)))
         for item in flows.queries
     )
     return replace(flows, fragments=tuple(fragments), queries=tuple(queries))
+
+
+def _erase_integer_width(column: Column) -> Column:
+    return replace(column, type=re.sub(rf"\b(?:{_INTEGER_TYPE.pattern})\b", "INTEGER", column.type))

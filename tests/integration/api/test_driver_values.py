@@ -697,10 +697,32 @@ def test_uuid_matches_each_spelling(connection, columns, declared_type):
         assert rows.all() == [(index == 1,) * 3 + (index != 1,) for index in range(3)]
 
 
-def test_uuid_has_hyphens_unless_it_is_not_native(connection, columns):
+def test_uuid_as_the_left_operand_matches_each_spelling(connection, columns):
+    text, value = cast(columns.payment_id, sqlalchemy.String), uuid.UUID(UUIDS[1])
+    for source in (text, func.upper(text), func.replace(text, "-", "")):
+        assert select_ids(connection, columns, sqlalchemy.literal(value) == source) == [1]
+
+
+@pytest.mark.parametrize(
+    "separator",
+    ["", pytest.param("-", marks=pytest.mark.xfail(strict=True, reason="32 digits are sent"))],
+)
+@pytest.mark.parametrize(
+    "create_condition",
+    [
+        lambda key, value: key.between(value, value),
+        lambda key, value: sqlalchemy.tuple_(key, key).in_([(value, value)]),
+        lambda key, value: func.nullif(key, value).is_(None),
+    ],
+)
+def test_uuid_matches_text_without_a_cast(connection, columns, create_condition, separator):
+    text = func.replace(cast(columns.payment_id, sqlalchemy.String), "-", separator)
+    key = sqlalchemy.type_coerce(text, sqlalchemy.Uuid)
+    assert select_ids(connection, columns, create_condition(key, uuid.UUID(UUIDS[1]))) == [1]
+
+
+def test_uuid_that_is_not_native_has_no_hyphens(connection, columns):
     value = uuid.UUID(UUIDS[1])
-    condition = sqlalchemy.text("CAST(payment_id AS VARCHAR) = :key").bindparams(key=value)
-    assert select_ids(connection, columns, condition) == [1]
     parameter = sqlalchemy.literal(value, sqlalchemy.Uuid(native_uuid=False))
     assert connection.scalar(select(func.concat(parameter), columns.id)) == value.hex
 

@@ -24,6 +24,9 @@ COLUMNS = (*map(Column, TYPES, TYPES.values()), Column("code", "VARCHAR"))
 LARGE_ID = 3_000_000_001
 CARD = 4_000_000_000_000_000_001
 TIME = datetime.datetime(2026, 1, 1, 10)
+CHANGES_RESULT_TYPE = pytest.mark.xfail(
+    strict=True, raises=InvalidContractError, reason="A result column's type changes"
+)
 
 
 def create_contracts(sql, default, value):
@@ -68,8 +71,13 @@ def create_contracts(sql, default, value):
         ("count(*) FILTER (day >= $Value) FROM t", [TIME.date(), TIME]),
         ("code FROM t WHERE id::INTEGER BETWEEN $Value AND '9'", [1, LARGE_ID]),
         (f"code FROM t WHERE id BETWEEN $Value AND {CARD}", [1, LARGE_ID, Decimal("0.5")]),
-        ("$Value, code FROM t", [1, LARGE_ID, 0.5]),
-        ("code, sum(amount * $Value) FROM t GROUP BY 1", [Decimal("0.5"), Decimal("10.25"), 2]),
+        ("$Value, code FROM t", [1, LARGE_ID]),
+        pytest.param("$Value, code FROM t", [1, LARGE_ID, 0.5], marks=CHANGES_RESULT_TYPE),
+        pytest.param(
+            "code, sum(amount * $Value) FROM t GROUP BY 1",
+            [Decimal("0.5"), Decimal("10.25"), 2],
+            marks=CHANGES_RESULT_TYPE,
+        ),
     ],
 )
 def test_each_value_runs_under_each_default(sql, values):
@@ -82,7 +90,9 @@ def test_each_value_runs_under_each_default(sql, values):
     ("sql", "default", "value"),
     [
         ("code FROM t WHERE $Value IS NULL OR code = $Value", "a", None),
-        ("code, sum(amount * $Value) FROM t GROUP BY 1", 0.5, 2),
+        pytest.param(
+            "code, sum(amount * $Value) FROM t GROUP BY 1", 0.5, 2, marks=CHANGES_RESULT_TYPE
+        ),
     ],
 )
 def test_value_runs_under_a_more_general_default(sql, default, value):
@@ -93,6 +103,31 @@ def test_value_runs_under_a_more_general_default(sql, default, value):
 @pytest.mark.parametrize(("default", "value"), [(1, 0.5), (0.5, 1)])
 def test_float_and_integer_run_beside_a_short_bound(default, value):
     assert_accepted("code FROM t WHERE amount BETWEEN $Value AND 100", default, value)
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidContractError, reason="Any term's text is counted")
+@pytest.mark.parametrize(
+    ("condition", "default", "value"),
+    [
+        ("day >= $Value AND code <> '42'", TIME.date(), TIME),
+        ("day >= $Value AND day < DATE '2026-06-01'", TIME.date(), TIME),
+        ("amount BETWEEN $Value AND 1000 AND code <> '42'", 1, LARGE_ID),
+    ],
+)
+def test_retyped_value_runs_beside_unrelated_text(condition, default, value):
+    assert_accepted(f"code FROM t WHERE {condition}", default, value)
+
+
+@pytest.mark.parametrize(
+    ("sql", "default", "value"),
+    [
+        (f"$Value, code FROM t WHERE id IN ($Value, {CARD})", 0, 0.0),
+        (f"$Value, code FROM t WHERE id <= least($Value * 1000, {CARD})", 9 * 10**15, 9e15),
+        (f"code FROM t WHERE id IN ($Value, {CARD}) AND amount::DOUBLE >= $Value", 0, 0.0),
+    ],
+)
+def test_float_that_changes_the_flows_beside_a_large_integer_is_refused(sql, default, value):
+    test_value_that_changes_the_released_rows_is_refused(sql, default, value)
 
 
 def assert_accepted(sql, default, value):
