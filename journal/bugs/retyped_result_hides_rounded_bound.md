@@ -6,5 +6,5 @@
 - **Fix:** A result's type may differ only in an integer's width. A run that exchanges a float and another type needs the parent's flows.
 - **Cost:** As in 0.6.0, `SELECT $p` refuses 0.5 for 1, and `sum(amount * $p)` 10.25 for the decimal 0.5. These are expected failures in `tests/unit/policy/test_retyped_flows.py`.
 - **Rejected:** Refusing each float for an integer default. That refuses runs that 0.6.0 ran.
-- **Test:** `test_float_that_changes_the_flows_beside_a_large_integer_is_refused`
+- **Test:** `test_float_that_changes_the_flows_beside_a_large_integer_is_refused` and `test_float_is_refused_if_another_value_changes_the_flows`
 - **Remains:** Without the label, the flows are equal, and the run [delivers that card](../limits/fractional-factors.md), as in 0.6.0.

@@ -13,6 +13,7 @@ from consentry.ir.plan import RESULT_QUERY, Column, PlanRequest, TableSchema
 from consentry.model.errors import InvalidContractError
 from consentry.planner.api import create_plan
 from consentry.policy.children import verify_child
+from consentry.policy.retyped_flows import has_retyped_flows
 from consentry.protocol.containment import find_excess
 from consentry.runs.children import retype_flows
 from consentry.wire.contract import Contract, StandingTerms
@@ -128,6 +129,22 @@ def test_retyped_value_runs_beside_unrelated_text(condition, default, value):
 )
 def test_float_that_changes_the_flows_beside_a_large_integer_is_refused(sql, default, value):
     test_value_that_changes_the_released_rows_is_refused(sql, default, value)
+
+
+def test_float_is_refused_if_another_value_changes_the_flows():
+    sql = f"SELECT code FROM bank_02.t WHERE id IN ($p, {CARD}) AND id::INTEGER BETWEEN $q AND 9"
+    base, _ = create_contracts("code FROM t WHERE id = $Value", 0, 0)
+
+    def create_variant(**values):
+        types = tuple((item.name, item.type) for item in create_parameters(values))
+        computation = replace(
+            base.computation, queries=((RESULT_QUERY, sql),), parameter_types=types
+        )
+        return replace(base, computation=computation, flows=create_flows(create_plan(computation)))
+
+    parent = create_variant(p=0, q=1)
+    assert has_retyped_flows(parent, create_variant(p=0, q=LARGE_ID))
+    assert not has_retyped_flows(parent, create_variant(p=0.0, q=LARGE_ID))
 
 
 def assert_accepted(sql, default, value):
