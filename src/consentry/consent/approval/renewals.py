@@ -28,6 +28,7 @@ from consentry.protocol.approving import (
     NO_LONGER_APPROVED,
     check_approved,
     check_unrevoked,
+    get_guard_keys,
     inherit_approval,
     list_barred_escrows,
     renew_approval,
@@ -106,6 +107,9 @@ class Renewals:
                 return decision
             if is_optional:
                 check_approved(member, proposal)
+            # The evaluation misses a revoked scope that is inherited, dropped or since reinstated.
+            if proposal.is_approved and await ledger.read(get_guard_keys(decision)):
+                return proposal  # Not recorded. It keeps those guard keys, which refuse the caller.
             number = get_sequence_number(record.key) + 1
             records = self._decisions.create_records(entry, proposal, number)
             scopes = proposal.scopes if proposal.is_approved else ()
