@@ -10,6 +10,7 @@ On 0.6.0, the 20-minute run missed its delivery target, and the run with 200 sch
 | The same | With the first two archive fixes, and the purge's | The same | None: stopped after 11 minutes, overloaded | |
 | The same | With the [fixes below](#what-overloaded-ten-cores), but without the larger cache, and with longer archive pauses | 10, shared with profilers and tests at a low priority | None: **failed** after the 20 minutes, as below | |
 | The same | 02f21180 | 10 of its own, beside a busy disk | All valid, and every analysis ended. **Failed**: after 18 minutes, an erased node did not serve within 60 s, which stopped the load | 1,515 of 1,528: **failed** |
+| `--duration 1200 --seed 80539`, a new seed | f8004e56 | 20 of its own, beside a busy disk | All valid | 3,869 of 3,869; at most 36 s |
 | `--duration 600 --schedules 200 --rate 0.3 --wave 0 --banks 5` | e259c870 | 14, shared | All valid | 333 of 334: **failed**, by [one window](bugs/slow_approvals_put_windows_in_backlog.md) |
 | The same, with each run's timings logged, to find that cause | Before that fix | 12, shared | All valid | 367 of 367 |
 | The first of these again | 1ee4e093 | 20 | All valid | 440 of 440 |
@@ -17,6 +18,7 @@ On 0.6.0, the 20-minute run missed its delivery target, and the run with 200 sch
 | The same, on two commits | 36abff0e, 59097d83 | 16, idle | P2 invalid | All |
 | The same, to trace that | 855f920a | 12, shared | P2 invalid | 761 of 770: **failed** |
 | The same | bd3e6139 | 22, lightly shared | P1 invalid: **failed**, as below | 989 of 989; at most 15 s |
+| The same, with the corrected checker | 8a9da18c | 20, lightly shared | All valid | 952 of 952; at most 15 s |
 
 ## Ten cores
 
