@@ -12,6 +12,6 @@
 - **Failed attempts:** Raising the refusal in the renewal also passed those cases. It was dropped after reading its callers: a parent's refusal is recorded
   for the child, which then reads `revoked_by: policy` instead of the officer, and an attached origin's refusal gets another message.
 - **Open:** A contract that attaches a run still gets such a record after the revocation of only that run's contract, which is none of its own scopes.
-  Its fetch is refused. `test_attaching_contract_is_not_renewed` is the expected failure. No fix was tried: the renewal would have to read
+  So does one that reused a saved step of a revoked contract. Its fetch is refused. `test_attaching_contract_is_not_renewed` is the expected failure. No fix was tried: the renewal would have to read
   each attached origin, and an unrecorded approval would not itself hold the key that refuses it. A renewal that is concurrent with a
   revocation can also be recorded after the acknowledgment, since the read is no guard.

@@ -5,7 +5,7 @@ from typing import Any
 
 from sqlalchemy import cast, types
 from sqlalchemy.sql import operators
-from sqlalchemy.sql.expression import BindParameter
+from sqlalchemy.sql.expression import BindParameter, CollectionAggregate, Function
 
 from consentry.dbapi.arithmetic import get_storage_type
 
@@ -25,6 +25,7 @@ def cast_operand(binary: Any) -> Any:
         if (
             isinstance(other, BindParameter)
             and not isinstance(operand, BindParameter)
+            and not _is_quantifier(operand)
             and getattr(get_storage_type(other.type), "native_uuid", False)
             and (name == "left" or binary.operator not in (operators.in_op, operators.not_in_op))
         ):
@@ -32,3 +33,10 @@ def cast_operand(binary: Any) -> Any:
             setattr(adapted, name, cast(operand, types.Uuid()))
             return adapted
     return binary
+
+
+def _is_quantifier(operand: Any) -> bool:
+    """Return whether `operand` is `ANY (...)` or `ALL (...)`, which is invalid inside a cast."""
+    if isinstance(operand, Function):
+        return operand.name.lower() in ("any", "all", "some")
+    return isinstance(operand, CollectionAggregate)

@@ -713,12 +713,22 @@ def test_uuid_as_the_left_operand_matches_each_spelling(connection, columns):
         lambda key, value: key.between(value, value),
         lambda key, value: sqlalchemy.tuple_(key, key).in_([(value, value)]),
         lambda key, value: func.nullif(key, value).is_(None),
+        lambda key, value: sqlalchemy.literal(value) == sqlalchemy.any_(func.list_value(key)),
+        lambda key, value: sqlalchemy.literal(value) == sqlalchemy.all_(func.list_value(key)),
+        lambda key, value: sqlalchemy.literal(value) == func.any(func.list_value(key)),
+        lambda key, value: sqlalchemy.case({value: True}, value=key, else_=False),
     ],
 )
 def test_uuid_matches_text_without_a_cast(connection, columns, create_condition, separator):
     text = func.replace(cast(columns.payment_id, sqlalchemy.String), "-", separator)
     key = sqlalchemy.type_coerce(text, sqlalchemy.Uuid)
     assert select_ids(connection, columns, create_condition(key, uuid.UUID(UUIDS[1]))) == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="32 digits are sent")
+def test_uuid_in_sql_text_matches_text_with_hyphens(connection, columns):
+    condition = sqlalchemy.text("CAST(payment_id AS VARCHAR) = :key")
+    assert select_ids(connection, columns, condition.bindparams(key=uuid.UUID(UUIDS[1]))) == [1]
 
 
 def test_uuid_that_is_not_native_has_no_hyphens(connection, columns):
