@@ -1,5 +1,44 @@
 # Release checks of 0.7.0
 
+Fixes continued while the long checks ran, so each names its commit. After 8a9da18c, the source changed only in SQLAlchemy's `ANY` beside a UUID.
+
+| Check | Commit | Result |
+|---|---|---|
+| The 20-minute fault run, with a new seed, on 20 cores | f8004e56 | Passed: 9,429 analyses, and 3,869 of 3,869 in time. [It fails on ten cores](long-fault-runs.md), and seed 6041 was not repeated on 20 |
+| The rolling upgrade from 0.6.0, with a rollback | 8a9da18c | Passed: 952 of 952 in time |
+| 20,000 alliance schedules and 5,000 ledger schedules, from seed 700,000 | f8004e56 | No failure in 328 million steps, 55,281 deliveries and 11,216 revocations |
+| 196 alliance and 45 ledger mutations | f8004e56 | All detected |
+| 1,000 nodes on 12 shared cores: 200 banks, of which 40 have tables | 46ae643a | Serving after 84 s, with 30 GB. 28 analyses of up to 25 owners equal pooled DuckDB, and so do 28 more after 400 nodes were killed; 36 have rows. Two revocations were acknowledged within 0.7 s. No error was logged |
+| `make test-memory`, on 40 banks | 46ae643a | Passed: 22 TPC-H queries, 48 analyses and 6 joins |
+| The 111 scripts that reproduce the bugs of 0.6.0 | c7575e7b to 8a9da18c | All hold, with and without their triggers |
+| The 249 scripts for the bugs of 0.4.0 | ff5f929a | 245 hold; the others are below |
+
+| Script | Verdict |
+|---|---|
+| `end_recovery_impossible_after_replacing_majority` | A real regression. [Its cause was undone](bugs/end_recovery_discards_stopped_nodes.md), and the script holds |
+| `precondition_run_never_ends` | It expects a purge to refuse a run that has released nothing, which [now continues](bugs/purge_refuses_pinned_run.md). A second reader's copy, which requires exactly the rows after the purge and no earlier release, holds |
+| `other_owners_limit_disables_group_size` | Its setup fails, since an officer's size is now refused for a contract that was planned without one |
+| `dropped_data_port_stalls_staged_runs` | Its setup fails, since its table is now stored in too few bytes. A copy with more rows held on an earlier commit |
+
+## The independent check
+
+A model-run tester who wrote none of the code recorded seven loads on one machine: four on f8004e56, two on 6f8155c6, and one on 8a9da18c. They had 8,214 analyses,
+552 revocations of all seven scopes, and 409 kills, pauses, partitions, and old or empty disks. No data was lost, no result was wrong, and nothing moved without a permit or after an acknowledgment.
+Its two checkers detected all 40 planted errors. It found [one false audit record](bugs/approval_is_logged_after_revocation.md). The loads had no hold, archive, upgrade or roster removal, which the fault runs cover.
+
+## Fixes that were undone
+
+Each fix went to a new tester. Four caused a worse bug than they removed, or broke a promise:
+
+| Fix | What it broke |
+|---|---|
+| [Holding an attached run's permits for a whole draft](limits/attached-column-names.md) | One dead gateway blocked a revocation's acknowledgment |
+| [Letting a download wait while others receive bytes](load-sites.md) | Failover behind a load balancer |
+| [Sending UUIDs with hyphens](bugs/sqlalchemy_uuid_misses_text.md) | Comparisons with text that has none |
+| [Refusing `end-recovery` on replacements](bugs/end_recovery_discards_stopped_nodes.md) | The recovery of a running majority |
+
+The last tester still found a regression, and its fix has had no tester.
+
 ## The question for real hosts
 
 Does the full-size alliance stay correct, and recover by itself, if hosts lose power and a site is cut off while 300 analyses are in flight?
